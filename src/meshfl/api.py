@@ -44,6 +44,7 @@ def _convert_os_errors(function: Callable[_Parameters, _Result]) -> Callable[_Pa
     return call_function
 
 
+activate_level = _convert_os_errors(control.activate_level)
 connect_fleet = _convert_os_errors(discovery.connect_fleet)
 generate_fleet = _convert_os_errors(generator.generate_fleet)
 init_fleet = _convert_os_errors(runs.init_fleet)
@@ -72,6 +73,7 @@ __all__ = [
     "Reading",
     "Report",
     "SavedVersion",
+    "activate_level",
     "connect_fleet",
     "generate_fleet",
     "init_fleet",

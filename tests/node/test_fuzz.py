@@ -77,6 +77,15 @@ def start_hosts(fleet):
     return hosts
 
 
+def deliver_intact_frame(host, frame, now):
+    """A host refuses the next frame once for each invalid message that only a device decoded."""
+    try:
+        host.receive_frame("peer", frame, now)
+    except ProtocolError:
+        assert host.counters.invalid_messages
+        host.receive_frame("peer", frame, now)
+
+
 def run_mutated_exchange(hosts, generator):
     """Run the protocol while some frames are damaged. Return the count of each outcome."""
     outcomes = Counter()
@@ -95,7 +104,7 @@ def run_mutated_exchange(hosts, generator):
                         outcomes["accepted"] += 1
                         continue
                     outcomes["refused"] += 1
-                other.receive_frame("peer", frame, now)
+                deliver_intact_frame(other, frame, now)
     return outcomes
 
 

@@ -115,7 +115,7 @@ def test_a_model_that_the_nodes_cannot_import_is_refused_and_a_later_change_appl
         control_fleet(fleet, "set", "model=operator_only:MlpModel")
     fleet.wait_for_new_version(0, 1, 2)
     wait_for_forecasts(fleet, lambda forecast: forecast.serving.cluster_id in cluster_ids)
-    assert "Refused `meshfl fleet set`" in run_command("status", "--state", fleet.state).output
+    assert "Refused change: 12 of 12" in run_command("status", "--state", fleet.state).output
     control_fleet(fleet, "set", "model=linear", "horizon=2")
     wait_for_forecasts(fleet, lambda forecast: len(forecast.load_kw) == 2)
     fleet.wait_for_new_version(0, 1, 2)

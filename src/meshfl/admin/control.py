@@ -20,10 +20,12 @@ from meshfl.client.node import NodeError
 from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import build_first_roster
+from meshfl.protocol import levels
 from meshfl.protocol.directive_targets import resolve_cluster_id, resolve_directive
 from meshfl.protocol.policy import (
     DEFAULT_POLICY,
     FROZEN_REFUSAL,
+    Activate,
     Directive,
     Policy,
     Rollback,
@@ -134,6 +136,32 @@ def roll_back_cluster(
         raise MeshflError(
             f"the rollback of {cluster_id} to version {version} failed or was superseded; "
             f"another one, to version {rollback.version}, is {rollback.state}"
+        )
+    return fleet
+
+
+def activate_level(
+    state_directory: Path | str, level: int, **arguments: Unpack[ControlArguments]
+) -> FleetInfo | None:
+    """Run `meshfl fleet activate`. Return an epoch of `level`. The present level ends a request."""
+    if level > levels.MAX_LEVEL:
+        raise InputError(
+            f"release {levels.RELEASE} speaks up to protocol level {levels.MAX_LEVEL}; "
+            "run this command with the release that the nodes were upgraded to"
+        )
+
+    def build_directive(fleet: FleetInfo, *_: object) -> Directive:
+        if not fleet.protocol_level <= level <= fleet.protocol_level + 1:
+            raise InputError(
+                f"the fleet is at protocol level {fleet.protocol_level}, which never falls and "
+                f"rises by 1 at a time; --level {level} is not possible"
+            )
+        return Activate(level)
+
+    fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
+    if fleet and fleet.protocol_level != level:
+        raise MeshflError(
+            f"another change came first: epoch {fleet.epoch} has level {fleet.protocol_level}"
         )
     return fleet
 
@@ -256,6 +284,8 @@ def _wait_for_directive(
 
 def _is_pending(fleet: FleetInfo, directive: Directive, *, is_newest: bool) -> bool:
     """If `directive` is the newest change, another rollback is shown only after it has failed."""
+    if isinstance(directive, Activate):
+        return fleet.pending_level == directive.level
     return isinstance(directive, Rollback) and any(
         c.rollback.state == "pending" and (c.rollback.version == directive.version or not is_newest)
         for c in fleet.clusters

@@ -309,6 +309,7 @@ def build_first_epoch(
         policy=policy,
         member_table=table,
         final_rounds=list_final_rounds(None, previous, entries),
+        level=previous.record.level,
     )
     return epoch, models, clusters
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from meshfl.errors import InputError
 from meshfl.node.config import NodeConfig, decode_file, read_config
-from meshfl.protocol.policy import find_exceeded_limits
+from meshfl.protocol.policy import Policy, find_exceeded_limits
 from meshfl.protocol.settings import FleetSettings
 from meshfl.storage.files import is_locked, sync_directory, write_file
 
@@ -139,7 +139,8 @@ def write_changed_settings(state_directory: Path, values: Mapping[str, Any]) -> 
 def read_changed_settings(state_directory: Path) -> dict[str, Any]:
     path = state_directory / CHANGED_SETTINGS_FILE
     decoder = msgspec.json.Decoder(dict[str, Any])
-    return convert_values(decode_file(path, decoder.decode)) if path.exists() else {}
+    values = decode_file(path, decoder.decode) if path.exists() else {}
+    return convert_values(Policy(settings=tuple(values.items())).select_known_settings())
 
 
 def read_run_config(config_path: Path | str) -> NodeConfig:

@@ -29,10 +29,10 @@ from meshfl.protocol.records import (
     NO_EPOCH,
     Ballot,
     Epoch,
-    EpochRecord,
     Model,
     Version,
     decode_epoch,
+    decode_epoch_record,
     open_model,
 )
 from meshfl.protocol.store import Store
@@ -324,7 +324,7 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
     @cache
     def load_epoch(epoch_hash: bytes) -> Epoch:
         encoded = _read_blob(store, PART_PREFIX + epoch_hash)
-        record = msgpack.decode(encoded, type=EpochRecord)
+        record = decode_epoch_record(encoded)
         roster = _read_blob(store, PART_PREFIX + record.roster_hash)
         partition = _read_blob(store, PART_PREFIX + record.partition_hash)
         table = record.table_hash and _read_blob(store, PART_PREFIX + record.table_hash)

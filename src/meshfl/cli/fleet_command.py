@@ -75,6 +75,19 @@ def run_rollback(
         print(f"{cluster_id} is not frozen, so it trains on from that model.")
 
 
+@app.command("activate")
+def run_activate(
+    state: StateOption,
+    level: Annotated[int, typer.Option(min=1, metavar="N", help="The new protocol level.")],
+    urls: UrlOption = None,
+    wait: WaitOption = DEFAULT_WAIT_SECONDS,
+) -> None:
+    """Raise the protocol level once enough devices have it. No node can be downgraded then."""
+    from meshfl.admin import control
+
+    _report_outcome(control.activate_level(state, level, urls=urls or (), wait_seconds=wait))
+
+
 @app.command("start")
 def run_start(
     state: StateOption,

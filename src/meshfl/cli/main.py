@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from meshfl.cli import node_command
+from meshfl.protocol.levels import RELEASE
 
 # The module meshfl.cli.<name>_command defines `run_<name>`, or a Typer `app` with subcommands.
 COMMAND_NAMES = (
@@ -41,9 +42,7 @@ GC_THRESHOLD = 200_000
 
 def print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib.metadata import version
-
-        print(f"meshfl {version('meshfl')}")
+        print(f"meshfl {RELEASE}")
         raise typer.Exit
 
 

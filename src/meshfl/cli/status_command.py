@@ -128,6 +128,7 @@ def print_health(health: FleetHealth) -> None:
         f"Problems: {health.lagging_count:,} lagging, {health.stale_count:,} stale, "
         f"{health.failing_disk_count:,} with a failing disk"
     )
+    print(f"Releases: {format_counts(dict(sorted(health.release_counts.items())))}")
     options.print_table(
         ("Worst device", "State", "Rounds behind", "Stale", "Disk", "Cause"),
         [

@@ -63,8 +63,15 @@ def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[
 
 
 def list_notices(fleet: FleetInfo) -> list[str]:
-    """Describe a refused change, the freeze and each cluster's newest rollback."""
-    notices = [f"Refused `meshfl fleet set`: {fleet.refusal}"] if fleet.refusal else []
+    """Describe a refused change, a pending level, the freeze and each cluster's newest rollback."""
+    notices = [f"Refused change: {fleet.refusal}"] if fleet.refusal else []
+    if fleet.pending_level is not None:
+        worst = fleet.health.worst_devices if fleet.health else []
+        names = ", ".join(d.device_id for d in worst if d.cause == "old_release")
+        notices.append(
+            f"Protocol level {fleet.pending_level} waits for more upgraded devices"
+            + (f", such as {names}" if names else "")
+        )
     if frozen_ids := [cluster.cluster_id for cluster in fleet.clusters if cluster.frozen]:
         names = "all clusters" if len(frozen_ids) == len(fleet.clusters) else ", ".join(frozen_ids)
         notices.append(f"Frozen until `meshfl fleet resume`: {names}")

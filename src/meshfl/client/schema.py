@@ -152,6 +152,8 @@ class FleetHealth(Struct, frozen=True):
     fork_count: int = 0
     # Devices that stepped down as the proposer in the last day, as their solutions kept failing.
     failed_proposer_count: int = 0
+    # The devices that answered, by their release.
+    release_counts: dict[str, int] = {}
 
 
 class FleetInfo(Struct, frozen=True):
@@ -178,6 +180,9 @@ class FleetInfo(Struct, frozen=True):
     has_former_clusters: bool = False
     # Why the newest `meshfl fleet set` was refused; null if it took effect.
     refusal: str | None = None
+    protocol_level: int = 1
+    # The level that `meshfl fleet activate` has asked for, until the fleet reaches it.
+    pending_level: int | None = None
     # By identifier, the last round of each cluster that has ended in this generation.
     final_rounds: dict[str, int] = {}
 

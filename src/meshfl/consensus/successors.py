@@ -14,6 +14,8 @@ def find_successor_error(head: Epoch, epoch: Epoch) -> str | None:
     record = epoch.record
     if record.parent_hash != head.hash or epoch.number <= head.number:
         return f"it does not extend epoch {head.number}"
+    if record.level < head.record.level:
+        return f"it lowers the protocol level from {head.record.level} to {record.level}"
     if not epoch.roster:
         return "its roster is empty"
     if len(epoch.cluster_indexes) != len(record.clusters):

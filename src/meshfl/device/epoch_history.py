@@ -34,7 +34,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
         for entry in record.clusters
     )
     settings = policy.override_settings(settings)
-    setting_names = sorted({*MODEL_SETTINGS, *dict(policy.settings)})
+    setting_names = sorted({*MODEL_SETTINGS, *policy.select_known_settings()})
     return Propose(
         epoch.number,
         epoch.hex_hash,

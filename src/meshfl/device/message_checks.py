@@ -11,7 +11,13 @@ from msgspec import DecodeError, Struct
 from msgspec.structs import astuple
 from pyroaring import BitMap64
 
-from meshfl.archive.wire.messages import ArchivedVersion, RestoreRequest
+from meshfl.archive.wire.messages import (
+    ArchivedVersion,
+    HolderRoute,
+    RestoreReply,
+    RestoreRequest,
+    WitnessPoll,
+)
 from meshfl.clustering.encoding import check_signature
 from meshfl.clustering.partition import decode_record
 from meshfl.clustering.summary import decode_summary
@@ -86,7 +92,13 @@ _CHECKS: dict[type, Callable[[Any], object]] = {
     ),
     ForkNotice: _check_fork_notice,
     JoinRetry: lambda retry: [decode_runs(r, MAX_DEVICE_COUNT) for r in retry.joiners.values()],
-    RestoreRequest: lambda request: [BitMap64.deserialize(held) for _, held in request.held],
+    HolderRoute: lambda route: decode_indexes(route.holders),
+    RestoreReply: lambda reply: (decode_indexes(reply.reached), decode_indexes(reply.missed)),
+    RestoreRequest: lambda request: (
+        [BitMap64.deserialize(held) for _, held in request.held],
+        decode_indexes(request.targets),
+    ),
+    WitnessPoll: lambda poll: decode_indexes(poll.targets),
     Signature: lambda message: check_signature(message.signature),
     Survey: lambda survey: survey.summary is None or decode_summary(survey.summary),
     Votes: _check_votes,

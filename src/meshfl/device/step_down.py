@@ -37,10 +37,13 @@ class StepDown:
         self._succession = succession
         self._failing_epoch_count = 0
         # As of the last collect wave. The other nodes apply a new policy only during that.
-        self._lacked_model = False
+        self._was_unable = False
 
-    def start_epoch(self) -> None:
-        self._lacked_model = not self._platform.has_model
+    def start_epoch(self, head: Epoch) -> None:
+        self._was_unable = not self._platform.can_propose(head.record.policy)
+
+    def transfer_role(self) -> None:
+        self._succession.transfer_root_to_solver(self._platform.failure_domain)
 
     def finish_epoch(self, parent: Epoch, epoch: Epoch) -> None:
         """Pass the role on, or name a standby, after the proposer has decided `epoch`."""
@@ -54,7 +57,7 @@ class StepDown:
             platform.failed_proposer = self._port.index, now + FAILED_PROPOSER_SECONDS
         if self._failing_epoch_count >= STEP_DOWN_EPOCH_COUNT or lacks_successor:
             succession.transfer_root(platform.failure_domain)
-        elif self._lacked_model or has_failed:
-            succession.transfer_root_to_solver(platform.failure_domain)
+        elif self._was_unable or has_failed:
+            self.transfer_role()
         else:
             succession.plan_succession(platform.failure_domain, epoch.number)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from meshfl.protocol import levels
 from meshfl.protocol.health import CAUSES, STATES, Cause, DeviceProblem, Health, HealthGroup
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import DeviceSpec
@@ -14,6 +15,8 @@ from meshfl.protocol.status import DeviceStatus, describe_freeze
 
 # The devices of a host report the same few descriptions of a fork, in any order.
 RECENT_FORK_COUNT = 8
+
+_OWN_RELEASE_COUNTS = {levels.RELEASE: 1}
 
 _logger = logging.getLogger(__name__)
 
@@ -96,6 +99,8 @@ class HostHealth:
         counts.append(int(is_failed_proposer := spec.index == self.get_failed_proposer()))
         counts[state_index := STATES.index(status.state)] = 1
         cause = "failed_proposer" if is_failed_proposer else select_cause(status, stale_causes)
+        if head.record.policy.requested_level > levels.MAX_LEVEL:
+            cause = max(cause, "old_release", key=CAUSES.index)
         severity = has_failing_disk, lag_rounds, CAUSES.index(cause)
         epoch_count = head.record.ancestor_count
         marked_count, marked_bytes = self._traffic_marks.get(spec.index, (epoch_count, sent_bytes))
@@ -106,5 +111,6 @@ class HostHealth:
             tuple(counts),
             (problem,) if pending or problem.is_reportable() else (),
             ((epoch_bytes, spec.device_id),) if is_relay and epoch_bytes else (),
+            _OWN_RELEASE_COUNTS,
         )
         return HealthGroup(health, pending)

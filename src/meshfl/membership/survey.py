@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.membership.edges import SimilarityEdges
+from meshfl.membership.level_support import merge_level_support
 from meshfl.membership.membership import Membership
 from meshfl.membership.wire.reports import MembershipReport, SlowMemberCounts, Survey
 from meshfl.protocol.records import Epoch
@@ -59,7 +60,9 @@ def merge_membership_reports(
             for key, count in part.slow_member_counts.items():
                 slow_counts[key] = slow_counts.get(key, 0) + count
     survey = merge_surveys(surveys, is_compact) if surveys else None
-    return MembershipReport(survey, slow_counts or None)
+    supports = [part.level_support for part in parts if part.level_support is not None]
+    support = merge_level_support(supports) if supports else None
+    return MembershipReport(survey, slow_counts or None, support)
 
 
 def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:

@@ -138,6 +138,7 @@ class WaveRunner:
             saved,
             tree.shortfall,
             census_plan,
+            head.record.level,
         )
 
     def run_wave(

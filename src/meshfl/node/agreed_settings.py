@@ -1,7 +1,7 @@
 """Which settings of node.toml may be edited, and the checks that refuse any other edit.
 
-FIXED_SETTINGS never change there. FREE_SETTINGS may differ between nodes. Any other setting may
-be edited, but two nodes form a link only if their values are equal.
+FIXED_SETTINGS never change there. Two nodes form a link only if their SHARED_SETTINGS are equal.
+Any other setting may differ between nodes.
 """
 
 from collections.abc import Mapping
@@ -20,8 +20,17 @@ from meshfl.storage.store import SqliteStore
 
 # Stored models and signatures have a meaning only under the values that produced them.
 FIXED_SETTINGS = ("seed", "step_seconds", "time_zone", "horizon", "model")
-# These decide only when a proposer starts a round, and which of its own readings a node uses.
-FREE_SETTINGS = ("round_interval_seconds", "train_fraction")
+# Every release compares exactly these, so a new setting makes no peers refuse each other.
+SHARED_SETTINGS = (
+    "fleet_id",
+    *FIXED_SETTINGS,
+    "holidays",
+    "gossip_steps",
+    "exchange_interval_rounds",
+    "training_sample_size",
+    "pipelined_waves",
+    "aggregation_mode",
+)
 # JSON of the fixed settings, for a node whose devices.msgpack does not record them.
 FIXED_SETTINGS_KEY = b"node/fixed-settings"
 
@@ -33,7 +42,7 @@ def select_fixed_settings(settings: FleetSettings) -> dict[str, Any]:
 def select_shared_settings(settings: FleetSettings) -> dict[str, Any]:
     """Return the settings that peers compare, as they arrive after encoding."""
     values: dict[str, Any] = json.decode(json.encode(settings))
-    return {name: value for name, value in values.items() if name not in FREE_SETTINGS}
+    return {name: value for name, value in values.items() if name in SHARED_SETTINGS}
 
 
 def describe_differences(actual: Mapping[str, Any], expected: Mapping[str, Any]) -> str:

@@ -100,6 +100,8 @@ class Node:
         )
         flush_functions = [recorder.flush for recorder in self._recorders]
         self.driver = HostDriver(self.host, self.state_writer, flush_functions)
+        self.driver.raise_level = self.transport.raise_level
+        self.transport.raise_level(self.host.newest_epoch.record.level)
         if forecasting := self.forecasting:
             self.host.health.find_stale_causes = self._find_stale_causes
             self.driver.is_pacing = lambda: forecasting.workload.is_pacing()

@@ -13,7 +13,7 @@ from typing import Annotated, NamedTuple, Protocol, TypeVar
 from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 
 from meshfl.errors import ProtocolError
-from meshfl.protocol.policy import Directive
+from meshfl.protocol.policy import Directive, UnknownDirective
 from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.settings import DeviceSpec
 
@@ -135,7 +135,17 @@ SingleChange = (
 )
 Change = SingleChange | EnrollmentBatch | RevocationBatch
 
+
+class _ChangeHeader(Struct, frozen=True):
+    """The fields that every change has, in every release."""
+
+    sequence: Annotated[int, Meta(ge=0)]
+    parent_hash: bytes
+    term: int = 0
+
+
 T = TypeVar("T")
+_HEADER_DECODER = msgpack.Decoder(_ChangeHeader)
 _SIGNED_DECODER = msgpack.Decoder(tuple[memoryview, bytes])
 _CHANGE_DECODER: "msgpack.Decoder[Change]" = msgpack.Decoder(Change)
 
@@ -239,7 +249,14 @@ def open_change(signed_change: bytes, verify_signature: Callable[[bytes, bytes],
         encoded = zlib.decompress(body) if body[:1] == _ZLIB_PREFIX else bytes(body)
     except zlib.error:
         raise ProtocolError("the signed change is malformed") from None
-    return _decode_part(encoded, _CHANGE_DECODER)
+    try:
+        return _decode_part(encoded, _CHANGE_DECODER)
+    except ProtocolError:
+        # The operator has signed it with a later release. Later changes must still spread.
+        header = _decode_part(encoded, _HEADER_DECODER)
+    return PolicyChange(
+        header.sequence, UnknownDirective(), parent_hash=header.parent_hash, term=header.term
+    )
 
 
 def compute_chain_hash(parent_hash: bytes, signed_change: bytes | memoryview) -> bytes:

@@ -53,6 +53,8 @@ class HostDriver:
         self.busy_seconds = 0.0
         # While this is true, slices are short, for the latency of forecasts.
         self.is_pacing: Callable[[], bool] = lambda: False
+        # Takes the protocol level of each new epoch, before the frames of its slice are sent.
+        self.raise_level: Callable[[int], None] = lambda _: None
         self._writer, self._flush_functions = writer, flush_functions
         self._wakeup = asyncio.Event()
         self.request_gate = RequestGate(self._has_work, len(host.specs))
@@ -106,6 +108,7 @@ class HostDriver:
         if host.newest_epoch.number != self._epoch_number:
             self._epoch_number = host.newest_epoch.number
             host.record_traffic()
+            self.raise_level(host.newest_epoch.record.level)
         for flush_records in self._flush_functions:
             flush_records()
         for peer, frame in host.take_frames():

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from heapq import nlargest
 from typing import Annotated, Literal, get_args
 
-from msgspec import Meta
+from msgspec import Meta, field
 from msgspec.structs import replace
 
 from meshfl.protocol.status import State
@@ -28,8 +28,13 @@ COUNT_NAMES = (
 # Each entry costs every device about 15 bytes up and 15 bytes down the tree.
 MAX_WORST_COUNT = 5
 MAX_RELAY_COUNT = 3
+# The devices of any further releases count under OTHER_RELEASES.
+MAX_RELEASE_COUNT = 8
+OTHER_RELEASES = "other"
 # In order of severity. "waiting" is any other state than training, except for a freeze.
-Cause = Literal["none", "waiting", "old_readings", "stuck_sensor", "paused", "failed_proposer"]
+Cause = Literal[
+    "none", "waiting", "old_readings", "stuck_sensor", "paused", "failed_proposer", "old_release"
+]
 CAUSES: tuple[Cause, ...] = get_args(Cause)
 # Every round gathers the fleet's health, unless rounds are closer together than the sum of these
 # times. That bounds its share of the time of nodes that host thousands of devices.
@@ -59,6 +64,9 @@ class Health(WireStruct, frozen=True):
     worst: Annotated[tuple[DeviceProblem, ...], Meta(max_length=MAX_WORST_COUNT)]
     # The bytes that each sent per epoch since its previous report, and its identifier.
     relays: Annotated[tuple[tuple[Count, str], ...], Meta(max_length=MAX_RELAY_COUNT)]
+    release_counts: Annotated[dict[str, Count], Meta(max_length=MAX_RELEASE_COUNT + 1)] = field(
+        default_factory=dict
+    )
 
 
 class HealthGroup(WireStruct, frozen=True):
@@ -80,7 +88,18 @@ def merge_health(parts: Sequence[Health]) -> Health:
         tuple(map(sum, zip(*[part.counts for part in parts], strict=True))),
         tuple(nlargest(MAX_WORST_COUNT, [problem for part in parts for problem in part.worst])),
         tuple(nlargest(MAX_RELAY_COUNT, [relay for part in parts for relay in part.relays])),
+        _merge_release_counts(parts),
     )
+
+
+def _merge_release_counts(parts: Sequence[Health]) -> dict[str, int]:
+    totals: dict[str, int] = {}
+    for part in parts:
+        for release, count in part.release_counts.items():
+            totals[release] = totals.get(release, 0) + count
+    for release in sorted(totals.keys() - {OTHER_RELEASES})[:-MAX_RELEASE_COUNT]:
+        totals[OTHER_RELEASES] = totals.get(OTHER_RELEASES, 0) + totals.pop(release)
+    return totals
 
 
 def merge_health_groups(groups: Sequence[HealthGroup]) -> tuple[HealthGroup, ...]:
@@ -112,4 +131,4 @@ def override_state(health: Health, state: State, min_cause: Cause) -> Health:
         )
         for problem in health.worst
     )
-    return Health(tuple(counts.values()), tuple(sorted(worst, reverse=True)), health.relays)
+    return replace(health, counts=tuple(counts.values()), worst=tuple(sorted(worst, reverse=True)))

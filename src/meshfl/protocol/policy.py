@@ -10,6 +10,7 @@ from typing import Any, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from meshfl.protocol.levels import RELEASE
 from meshfl.protocol.settings import FleetSettings
 
 # Each of these determines the layout of a model file, so another value restarts all chains.
@@ -67,7 +68,19 @@ class ResolveConflict(Struct, frozen=True, tag="resolve"):
     """The first change of a term. Its chain replaces the one that the policy has followed."""
 
 
-Directive = StartFleet | SetSettings | SetFrozen | Rollback | ResolveConflict
+class Activate(Struct, frozen=True, tag="activate"):
+    """Asks for a protocol level. One that is not above the committed level ends a request."""
+
+    level: int
+
+
+class UnknownDirective(Struct, frozen=True, tag="unknown"):
+    """Stands for a signed change that only a later release can decode. No one signs this."""
+
+
+Directive = (
+    StartFleet | SetSettings | SetFrozen | Rollback | ResolveConflict | Activate | UnknownDirective
+)
 
 
 class LinkedDirective(Struct, frozen=True):
@@ -97,8 +110,10 @@ class Policy(Struct, frozen=True, array_like=True):
     # `withdrawals` omits the rollbacks with a lower sequence number, or all if this is None.
     # Releases up to 0.4.0 applied those.
     first_recorded_rollback: int | None = None
-    # Why the newest SetSettings has no effect; empty if it has.
+    # Why the newest SetSettings, or a later unknown change, has no effect; empty if it has.
     refusal: str = ""
+    # That of the newest Activate; see meshfl.membership.level_support.
+    requested_level: int = 0
 
     @property
     def position(self) -> tuple[int, int]:
@@ -133,8 +148,14 @@ class Policy(Struct, frozen=True, array_like=True):
         items = [item for item in reversed(self.rollbacks) if item.cluster_id == cluster_id]
         return min(items, key=lambda item: item.state == "failed", default=None)
 
+    def select_known_settings(self) -> dict[str, Any]:
+        """Return the changed settings, without those of a later release."""
+        return {
+            key: value for key, value in self.settings if key in FleetSettings.__struct_fields__
+        }
+
     def override_settings(self, settings: FleetSettings) -> FleetSettings:
-        overridden = replace(settings, **dict(self.settings))
+        overridden = replace(settings, **self.select_known_settings())
         return replace(overridden, **find_exceeded_limits(dict(self.settings)))
 
     def apply_directive(
@@ -174,6 +195,10 @@ class Policy(Struct, frozen=True, array_like=True):
                         withdrawals=(),
                     )
                 return replace(policy, refusal=FROZEN_REFUSAL)
+            case Activate(level):
+                return replace(policy, requested_level=level)
+            case UnknownDirective():
+                return replace(policy, refusal=f"change {sequence} needs a release after {RELEASE}")
             case SetFrozen(is_frozen, cluster_id):
                 if cluster_id is None:
                     return replace(policy, is_frozen=is_frozen, freeze_exceptions=())

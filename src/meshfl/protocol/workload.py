@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from meshfl.archive.wire.messages import Archive
+from meshfl.protocol import levels
 from meshfl.protocol.boots import NodeBoot
 from meshfl.protocol.policy import LinkedDirective, Policy, SetSettings, SettingValues
 from meshfl.protocol.settings import FleetSettings
@@ -142,6 +143,7 @@ class Platform:
     boot: NodeBoot
     # False while the node cannot load the model that the policy names.
     has_model: bool = True
+    max_level: int = field(default_factory=lambda: levels.MAX_LEVEL)
     # The device that last stepped down as the proposer here, and until when that counts.
     failed_proposer: tuple[int, float] | None = None
     _provisioned_interval_seconds: float = field(init=False)
@@ -154,9 +156,13 @@ class Platform:
             return None
         return self.failed_proposer[0]
 
-    def can_solve(self, now: float) -> bool:
+    def can_propose(self, policy: Policy) -> bool:
+        """Return whether the node has the model and the protocol level that `policy` asks for."""
+        return self.has_model and policy.requested_level <= self.max_level
+
+    def can_solve(self, policy: Policy, now: float) -> bool:
         """Return whether the node's devices accept the proposer's role from another device."""
-        return self.has_model and self.get_failed_proposer(now) is None
+        return self.can_propose(policy) and self.get_failed_proposer(now) is None
 
     def compute_max_round_interval(self) -> float:
         """Return the longest interval that a device which missed directives may still follow."""

@@ -42,8 +42,8 @@ from meshfl.storage.store import (
 from meshfl.storage.write_ahead_log import get_log_path, is_log_truncated
 
 # Format 1 differs in its posted readings, which reading_migration.py converts. Format 2 lacks the
-# rows of reading_owners.py.
-DATA_FORMAT_VERSION = 3
+# rows of reading_owners.py. A release of format 3 would ignore the protocol level of a record.
+DATA_FORMAT_VERSION = 4
 # Readings have their own file, so that damage to the protocol state cannot cost any of them.
 STATE_FILE = "state.sqlite"
 READINGS_FILE = "readings.sqlite"

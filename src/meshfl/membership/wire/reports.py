@@ -37,8 +37,16 @@ class ChoiceAnswer(WireStruct, frozen=True, tag=16):
     move_counts: dict[Move, Count] | None = None
 
 
+class LevelSupport(WireStruct, frozen=True):
+    """The voters that have the requested protocol level, as do all relays above them."""
+
+    voter_count: Count
+    member_counts: dict[ClusterIndex, Count]
+
+
 class MembershipReport(WireStruct, frozen=True):
     """Merged by meshfl.membership.survey.merge_membership_reports."""
 
     survey: Survey | None = None
     slow_member_counts: SlowMemberCounts | None = None
+    level_support: LevelSupport | None = None

@@ -61,6 +61,8 @@ class NodeCollector(Collector):
             "failed_proposer": health.failed_proposer_count,
         }
         yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", problems)
+        releases = health.release_counts
+        yield _build_gauge("fleet_release_devices", "The same by release.", "release", releases)
         relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)
         yield GaugeMetricFamily("meshfl_fleet_busiest_relay_bytes", "Sent per round.", relay_bytes)
 

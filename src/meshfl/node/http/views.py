@@ -122,6 +122,7 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
         # A halted node gets no further reports.
         fork_count=max(counts["fork"], node.host.health.count_forked_devices()),
         failed_proposer_count=counts["failed_proposer"],
+        release_counts=health.release_counts,
         busiest_relays=[schema.Relay(name, byte_count) for byte_count, name in health.relays],
     )
 
@@ -150,6 +151,7 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
             decode_partition(epoch.partition).certificates if epoch.partition else ()
         )
     ]
+    is_level_pending = policy.requested_level > epoch.record.level
     return schema.FleetInfo(
         fleet_id=node.config.settings.fleet_id,
         epoch=epoch.number,
@@ -165,5 +167,7 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         revoked_voter_count=len(BitMap(node.changes.revoked_devices) & epoch.roster),
         has_former_clusters=bool(epoch.partition) and has_former_clusters(epoch.partition),
         refusal=policy.refusal or None,
+        protocol_level=epoch.record.level,
+        pending_level=policy.requested_level if is_level_pending else None,
         final_rounds=dict(epoch.record.final_rounds),
     )

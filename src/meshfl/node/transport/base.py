@@ -16,10 +16,11 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.change_driver import ChangeDriver
-from meshfl.node.transport.compatibility import check_compatibility
+from meshfl.node.transport.compatibility import NodeLevels, check_compatibility
 from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.suspension import PeerSuspension
+from meshfl.protocol.levels import FIRST_LEVEL
 
 # Bounds the log under a flood: at most this many distinct warnings per interval.
 MAX_WARNING_COUNT = 100
@@ -71,6 +72,7 @@ class Transport(ABC):
         self.loop_lag_seconds = 0.0
         self._config, self._credentials = config, credentials
         self._changes, self._listener = changes, listener
+        self._level = FIRST_LEVEL
         self._logged_warnings: set[str] = set()
         self._warning_reset_time = time.monotonic()
         self._unreachable_names: set[str] = set()
@@ -104,6 +106,16 @@ class Transport(ABC):
     def dial_peers(self) -> None:
         """Contact each peer now, although no frame waits for it."""
 
+    @abstractmethod
+    def _close_outdated_links(self) -> None:
+        """Stop using each link whose level is below that of this node."""
+
+    def raise_level(self, level: int) -> None:
+        """Take the protocol level of the node's newest epoch."""
+        if level > self._level:
+            self._level = level
+            self._close_outdated_links()
+
     def block_peers(self, send: Collection[str], receive: Collection[str]) -> None:
         """Inject a partition: silently drop the bytes to and from the named nodes."""
         self._send_blocked, self._receive_blocked = send, receive
@@ -125,9 +137,11 @@ class Transport(ABC):
         cause = max(names_by_cause, key=lambda key: len(names_by_cause[key]))
         return f"no link to {format_names(names_by_cause[cause])}: {cause}"
 
-    def _check_compatibility(self, name: str, version: int, settings: Mapping[str, Any]) -> None:
+    def _check_compatibility(
+        self, name: str, version: int, settings: Mapping[str, Any], peer_levels: NodeLevels
+    ) -> None:
         try:
-            check_compatibility(self._config.settings, version, settings)
+            check_compatibility(self._config.settings, self._level, version, settings, peer_levels)
         except ProtocolError as error:
             self._reject_link(name, str(error))
 

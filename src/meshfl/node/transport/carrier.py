@@ -2,7 +2,7 @@
 
 import socket
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import ClassVar, Protocol
 
 from meshfl.node.addresses import Address
@@ -69,17 +69,17 @@ class Carrier(ABC):
     packet_overhead_bytes: ClassVar[int]
 
     def __init__(
-        self, credentials: Credentials, protocol_name: bytes, listener: SessionListener
+        self, credentials: Credentials, protocol_names: Sequence[bytes], listener: SessionListener
     ) -> None:
         self.listener = listener
         self._resolver = Resolver()
-        self._directory, self._protocol_name = credentials.directory, protocol_name
+        self._directory, self._protocol_names = credentials.directory, protocol_names
         self._load_context()
         credentials.renewal_callbacks.append(self._load_context)
 
     def _load_context(self) -> None:
         self.context = build_context(
-            self._directory, self._protocol_name, is_datagram=self.is_datagram
+            self._directory, self._protocol_names, is_datagram=self.is_datagram
         )
 
     @abstractmethod

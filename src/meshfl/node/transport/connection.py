@@ -83,6 +83,7 @@ class Connection(asyncio.Protocol):
         self.connection_id = b""
         # From the peer's GREETING and its newest OPEN frame.
         self.greeted_change_count: int | None = None
+        self.peer_max_level: int | None = None
         self.opened_id: bytes | None = None
         self.timeout = PeerTimeout()
         self.close_reason = "the connection was closed"

@@ -20,7 +20,7 @@ import socket
 import struct
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from enum import IntEnum
 from typing import Any
@@ -185,9 +185,9 @@ class DtlsCarrier(Carrier):
     packet_overhead_bytes = UDP_HEADER_BYTES + HEADER.size + RECORD_OVERHEAD_BYTES
 
     def __init__(
-        self, credentials: Credentials, protocol_name: bytes, listener: SessionListener
+        self, credentials: Credentials, protocol_names: Sequence[bytes], listener: SessionListener
     ) -> None:
-        super().__init__(credentials, protocol_name, listener)
+        super().__init__(credentials, protocol_names, listener)
         self._sessions: dict[SessionKey, DtlsSession] = {}
         # Unauthenticated accepted sessions, oldest first, with their timeouts.
         self._handshakes: dict[DtlsSession, asyncio.TimerHandle] = {}

@@ -5,9 +5,10 @@ when the first datagram for it arrives, and sends nothing on an idle link. It se
 newest session, and only a newer authenticated session displaces one. While a peer does not answer,
 its address is resolved and dialed again, because either node may have moved.
 
-The ALPN protocol name is a digest of the wire format and the shared settings, so compatible nodes
-exchange no greeting. Incompatible nodes complete the handshake and send each other their values,
-so that both can name the difference.
+A node offers one ALPN protocol name for each of its protocol levels, with a digest of the shared
+settings. So the handshake selects the link's level, and compatible nodes exchange no greeting.
+Incompatible nodes complete the handshake and send each other their values, so that both can name
+the difference.
 """
 
 import asyncio
@@ -21,7 +22,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import MsgspecError, msgpack
 
@@ -45,11 +46,13 @@ from meshfl.node.transport.carrier import (
     Session,
 )
 from meshfl.node.transport.change_driver import ChangeDriver
+from meshfl.node.transport.compatibility import NodeLevels, build_own_levels, describe_old_peer
 from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.dtls_carrier import DtlsCarrier
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.field_records import RecordKind, decode_record, encode_record
 from meshfl.node.transport.tls_carrier import TlsCarrier
+from meshfl.protocol import levels
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, WIRE_FORMAT_VERSION
 
 # After simultaneous dials, the two nodes may each send on another session.
@@ -119,6 +122,14 @@ class Peer:
         return time.monotonic() - demand_time < DIAL_DEMAND_SECONDS
 
 
+class _Terms(NamedTuple):
+    """What an incompatible peer sends. Releases up to 0.4.0 send no levels."""
+
+    wire_format_version: int
+    settings: dict[str, Any]
+    levels: NodeLevels = NodeLevels()
+
+
 class FieldTransport(Transport):
     """Implements carrier.SessionListener. Create it inside a running event loop."""
 
@@ -136,12 +147,13 @@ class FieldTransport(Transport):
         """`initial_devices` holds the index range that `init` placed on each peer."""
         super().__init__(config, credentials, changes, listener)
         self._initial_devices = initial_devices
-        terms = WIRE_FORMAT_VERSION, select_shared_settings(config.settings)
-        self._encoded_terms = msgpack.encode(terms, order="sorted")
-        # The digest guards against mistakes only, so 64 bits suffice.
-        protocol_name = hashlib.sha256(self._encoded_terms).digest()[:8]
+        self._terms = WIRE_FORMAT_VERSION, select_shared_settings(config.settings)
+        # The digest guards against mistakes only, so 56 bits suffice.
+        digest = hashlib.sha256(msgpack.encode(self._terms, order="sorted")).digest()[:7]
+        own_levels = reversed(range(levels.MIN_LEVEL, levels.MAX_LEVEL + 1))
+        self._levels_by_name = {digest + bytes([level]): level for level in own_levels}
         carrier_class = DtlsCarrier if config.transport is TransportName.DTLS else TlsCarrier
-        self._carrier = carrier_class(credentials, protocol_name, self)
+        self._carrier = carrier_class(credentials, list(self._levels_by_name), self)
         self.change_driver = ChangeDriver(
             changes, MAX_DATAGRAM_BYTES, listener.receive_change, self._send_change_message
         )
@@ -226,15 +238,16 @@ class FieldTransport(Transport):
             self._request_session(peer)
 
     def admit_session(self, session: Session) -> None:
-        if session.channel.has_agreed_protocol and self._changes.is_revoked(session.certificate):
+        link_level = self._get_link_level(session)
+        if link_level and self._changes.is_revoked(session.certificate):
             self._send_control_record(session, encode_record(RecordKind.REVOKED, 0))
         try:
             self._check_identity(session.certificate, session.dialed_name)
         except ProtocolError as error:
             self._refuse_session(session, str(error))
             return
-        if not session.channel.has_agreed_protocol:
-            self._send_terms(session)
+        if link_level < self._level:
+            self._reject_session(session)
             return
         peer = self._get_peer(session.certificate.name)
         logger.info("opened a session with %s", peer.name)
@@ -263,8 +276,13 @@ class FieldTransport(Transport):
             return
         try:
             kind, change_count, payload = decode_record(record)
-            if not session.channel.has_agreed_protocol:
+            link_level = self._get_link_level(session)
+            if kind == RecordKind.INCOMPATIBLE or not link_level:
                 self._reject_terms(name, payload)
+            if link_level < self._level:
+                # The peer still uses the session, so it has missed these.
+                self._send_terms(session)
+                return
             if kind == RecordKind.REVOKED:
                 self._reject_link(name, REVOKED_BY_PEER)
             self._link_problems.pop(name, None)
@@ -413,19 +431,36 @@ class FieldTransport(Transport):
                 if change_count <= len(self._changes.signed_changes):
                     raise
 
+    def _get_link_level(self, session: Session) -> int:
+        """Return 0 if the peer has other settings, or none of this release's levels."""
+        return self._levels_by_name.get(session.channel.get_protocol_name(), 0)
+
+    def _close_outdated_links(self) -> None:
+        """A session may precede the peer's upgrade, so only a new handshake names a cause."""
+        for session in [session for peer in self._peers.values() for session in peer.sessions]:
+            if self._get_link_level(session) < self._level:
+                session.close()
+
     def _send_terms(self, session: Session) -> None:
-        record = encode_record(RecordKind.INCOMPATIBLE, 0, self._encoded_terms)
-        self._send_control_record(session, record)
+        terms = msgpack.encode((*self._terms, build_own_levels(self._level)))
+        self._send_control_record(session, encode_record(RecordKind.INCOMPATIBLE, 0, terms))
+
+    def _reject_session(self, session: Session) -> None:
+        if link_level := self._get_link_level(session):
+            name, cause = session.certificate.name, describe_old_peer(link_level, self._level)
+            self._link_problems[name] = cause
+            self.record_refusal(f"{name}: {cause}")
+        self._send_terms(session)
         self._incompatible_sessions.append(session)
         if len(self._incompatible_sessions) > MAX_UNLISTED_PEER_COUNT:
             self._incompatible_sessions.popleft().close()
 
     def _reject_terms(self, name: str, payload: bytes) -> None:
         try:
-            version, settings = msgpack.decode(payload, type=tuple[int, dict[str, Any]])
+            version, settings, peer_levels = msgpack.decode(payload, type=_Terms)
         except (MsgspecError, UnicodeDecodeError):
             self._reject_link(name, "it uses an unknown wire format")
-        self._check_compatibility(name, version, settings)
+        self._check_compatibility(name, version, settings, peer_levels)
         self._reject_link(name, "its release has other settings; run the same release on all nodes")
 
     def _refuse_session(self, session: Session, reason: str) -> None:

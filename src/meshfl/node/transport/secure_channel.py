@@ -1,6 +1,6 @@
 """One end of a mutually authenticated DTLS 1.3 or TLS 1.3 session, on OpenSSL and without I/O."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -22,11 +22,15 @@ RECORD_OVERHEAD_BYTES = 22
 READ_SIZE_BYTES = 1 << 16
 
 
-def build_context(directory: Path, protocol_name: bytes, *, is_datagram: bool) -> SSL.Context:
-    """Use the key and certificates in `directory`, and offer `protocol_name` through ALPN."""
+def build_context(
+    directory: Path, protocol_names: Sequence[bytes], *, is_datagram: bool
+) -> SSL.Context:
+    """Use the keys in `directory`, and offer `protocol_names` through ALPN, the preferred first."""
 
     def select_protocol(connection: SSL.Connection, offered_names: list[bytes]) -> Any:
-        return protocol_name if protocol_name in offered_names else SSL.NO_OVERLAPPING_PROTOCOLS
+        return next(
+            filter(offered_names.__contains__, protocol_names), SSL.NO_OVERLAPPING_PROTOCOLS
+        )
 
     context = SSL.Context(SSL.DTLS_METHOD if is_datagram else SSL.TLS_METHOD)
     try:
@@ -40,7 +44,7 @@ def build_context(directory: Path, protocol_name: bytes, *, is_datagram: bool) -
     context.use_privatekey_file(directory / KEY_FILE)
     context.load_verify_locations(directory / CA_CERTIFICATE_FILE)
     context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
-    context.set_alpn_protos([protocol_name])
+    context.set_alpn_protos(list(protocol_names))
     context.set_alpn_select_callback(select_protocol)
     # Fast without AES instructions, which small processors lack.
     context.set_tls13_ciphersuites(b"TLS_CHACHA20_POLY1305_SHA256")
@@ -63,9 +67,9 @@ class SecureChannel:
         if mtu_bytes is not None:
             connection.set_ciphertext_mtu(mtu_bytes)
 
-    @property
-    def has_agreed_protocol(self) -> bool:
-        return bool(self._connection.get_alpn_proto_negotiated())
+    def get_protocol_name(self) -> bytes:
+        """Return the name that both ends offered, or none."""
+        return self._connection.get_alpn_proto_negotiated()
 
     def advance_handshake(self, data: bytes = b"") -> bool:
         """Return whether `data` completed the handshake."""

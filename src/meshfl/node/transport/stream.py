@@ -41,6 +41,7 @@ from meshfl.node.transport.base import (
     Transport,
 )
 from meshfl.node.transport.change_driver import ChangeDriver
+from meshfl.node.transport.compatibility import NodeLevels, build_own_levels, describe_old_peer
 from meshfl.node.transport.connection import Connection, FrameKind
 from meshfl.node.transport.dialing import Resolver, connect_socket, dial_any_address
 from meshfl.node.transport.duplicates import DuplicateDetector
@@ -68,6 +69,7 @@ class Greeting(Struct, frozen=True, omit_defaults=True):
     change_count: Annotated[int, Meta(ge=0)]
     # Only the dialer sends them, so that a dialer of any release can read the acceptor's version.
     settings: dict[str, Any] = {}
+    levels: NodeLevels = NodeLevels()
 
 
 @dataclass(eq=False)
@@ -169,6 +171,12 @@ class StreamTransport(Transport):
     def dial_peers(self) -> None:
         for link in self._links.values():
             link.redial.set()
+
+    def _close_outdated_links(self) -> None:
+        """The greetings of the next connections name the cause at both ends."""
+        for connection in list(self._connections):
+            if (max_level := connection.peer_max_level) is not None and max_level < self._level:
+                connection.abort(describe_old_peer(max_level, self._level))
 
     def admit_connection(self, connection: Connection) -> None:
         self._apply_blocks(connection)
@@ -275,6 +283,7 @@ class StreamTransport(Transport):
             connection.connection_id,
             len(self._changes.signed_changes),
             select_shared_settings(self._config.settings) if connection.dialed_name else {},
+            build_own_levels(self._level),
         )
         connection.send_frame(FrameKind.GREETING, msgpack.encode(greeting))
 
@@ -284,11 +293,14 @@ class StreamTransport(Transport):
         except (MsgspecError, UnicodeDecodeError):
             raise ProtocolError("malformed greeting") from None
         peer_settings = greeting.settings | {"fleet_id": greeting.fleet_id}
-        self._check_compatibility(name, greeting.wire_format_version, peer_settings)
+        self._check_compatibility(
+            name, greeting.wire_format_version, peer_settings, greeting.levels
+        )
         return greeting
 
     def _receive_greeting(self, connection: Connection, greeting: Greeting) -> None:
         connection.greeted_change_count = greeting.change_count
+        connection.peer_max_level = greeting.levels.max_level
         if connection.dialed_name is None:
             connection.connection_id = greeting.connection_id
         else:

@@ -1,0 +1,155 @@
+"""Real nodes of two releases train together, and an epoch then raises the protocol level."""
+
+import os
+import shutil
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+
+from meshfl.client.node import NodeError
+from meshfl.protocol.levels import MAX_LEVEL, RELEASE
+from tests.compatibility.next_release import NEXT_LEVEL, NEXT_RELEASE, build_next_release
+from tests.support.commands import run_command
+from tests.support.process_fleet import ProcessFleet
+from tests.support.running_fleet import post_next_reading
+from tests.support.waiting import wait_until
+
+NODES = range(10)
+GATEWAY, OLD_DISK_NODE, LATE_NODE, STRAGGLER = 3, 4, 8, 9
+
+
+class MixedFleet(ProcessFleet):
+    def __init__(self, directory, transport):
+        super().__init__(directory, len(NODES), len(NODES), transport=transport)
+        self.next_path = str(build_next_release(directory / "next"))
+
+    def start_release(self, node, release):
+        with pytest.MonkeyPatch.context() as patch:
+            if release == NEXT_RELEASE:
+                patch.setenv("PYTHONPATH", self.next_path)
+            self.start_node(node)
+
+    def install_release(self, node, release):
+        self.stop_node(node)
+        self.start_release(node, release)
+        wait_until(self.get_client(node).is_ready)
+
+    def run_next_command(self, *arguments):
+        command = [sys.executable, "-m", "meshfl", "fleet", *map(str, arguments)]
+        command += ["--state", self.state, "--url", self.get_entry(GATEWAY).api_url]
+        environment = os.environ | {"PYTHONPATH": self.next_path}
+        return subprocess.check_output(command, env=environment, text=True)
+
+    def get_fleet(self):
+        return self.get_client(GATEWAY).get_fleet()
+
+    def wait_for_releases(self, expected_counts):
+        wait_until(lambda: self.get_fleet().health)
+        wait_until(lambda: self.get_fleet().health.release_counts == expected_counts)
+
+
+@contextmanager
+def run_load(fleet):
+    """Post readings and request forecasts. Yield each device's served versions, in order."""
+    clients = {fleet.get_device_id(node): fleet.get_client(node) for node in NODES}
+    versions, is_stopped = {device_id: [] for device_id in clients}, threading.Event()
+
+    def send_requests():
+        while not is_stopped.wait(0.2):
+            for device_id, client in clients.items():
+                with suppress(NodeError):
+                    post_next_reading(client, device_id)
+                    if serving := client.get_forecast(device_id).serving:
+                        versions[device_id].append(serving.version)
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(send_requests)
+        try:
+            yield versions
+        finally:
+            is_stopped.set()
+        future.result()
+
+
+def count_epochs_without_version(fleet):
+    [cluster] = fleet.get_fleet().clusters
+    return cluster.version - cluster.round
+
+
+def roll_forward_and_back(fleet):
+    for node in range(5):
+        fleet.install_release(node, NEXT_RELEASE)
+    fleet.wait_for_releases({RELEASE: 5, NEXT_RELEASE: 5})
+    assert "In effect" in fleet.run_next_command("set", "next_setting=1")
+    fleet.install_release(0, RELEASE)
+    fleet.wait_for_new_version(*NODES)
+    for node in (0, *range(5, LATE_NODE)):
+        fleet.install_release(node, NEXT_RELEASE)
+
+
+def raise_level(fleet):
+    assert "not yet" in fleet.run_next_command("activate", "--level", NEXT_LEVEL, "--wait", 0)
+    stragglers = ", ".join(map(fleet.get_device_id, (STRAGGLER, LATE_NODE)))
+    expected_text = f"level {NEXT_LEVEL} waits for more upgraded devices, such as {stragglers}"
+    url = fleet.get_entry(GATEWAY).api_url
+    wait_until(
+        lambda: expected_text in " ".join(run_command("status", "--url", url).output.split())
+    )
+    assert fleet.get_fleet().protocol_level == MAX_LEVEL
+
+    proposer = wait_until(
+        lambda: [node for node in NODES if fleet.get_client(node).get_summary().proposer_ids]
+    )[0]
+    fleet.stop_node(LATE_NODE)
+    fleet.start_release(LATE_NODE, NEXT_RELEASE)
+    wait_until(fleet.get_client(LATE_NODE).list_devices)
+    fleet.kill_nodes(proposer)
+    fleet.start_release(proposer, NEXT_RELEASE)
+    wait_until(lambda: fleet.get_fleet().protocol_level == NEXT_LEVEL)
+
+
+def return_straggler(fleet):
+    client, device_id = fleet.get_client(STRAGGLER), fleet.get_device_id(STRAGGLER)
+    expected_text = f"uses protocol level {NEXT_LEVEL}, and release {RELEASE} speaks up to"
+    wait_until(lambda: expected_text in (client.list_devices()[0].reason or ""))
+    fleet.wait_for_new_version(*NODES[:STRAGGLER])
+    assert client.get_forecast(device_id).source == "cluster"
+    assert fleet.get_fleet().roster_size == len(NODES)
+    fleet.install_release(STRAGGLER, NEXT_RELEASE)
+
+
+def refuse_downgrade_and_return_old_disk(fleet, old_data):
+    fleet.stop_node(OLD_DISK_NODE)
+    fleet.start_release(OLD_DISK_NODE, RELEASE)
+    assert fleet.wait_for_exit(OLD_DISK_NODE) == 3
+    assert "install a later release" in fleet.read_log(OLD_DISK_NODE).splitlines()[-1]
+    data = fleet.get_directory(OLD_DISK_NODE) / "data"
+    assert not list(data.glob("quarantine*"))
+    shutil.rmtree(data)
+    shutil.move(old_data, data)
+    fleet.start_release(OLD_DISK_NODE, NEXT_RELEASE)
+
+
+@pytest.mark.parametrize("transport", ["stream", "dtls"])
+def test_a_fleet_is_upgraded_node_by_node_under_load(tmp_path, transport):
+    with closing(MixedFleet(tmp_path, transport)) as fleet:
+        fleet.start_all()
+        config, old_data = fleet.get_entry(OLD_DISK_NODE).config, tmp_path / "backup"
+        assert run_command("backup", config, "--output", old_data).exit_code == 0
+        skipped_count = count_epochs_without_version(fleet)
+        with run_load(fleet) as served_versions:
+            roll_forward_and_back(fleet)
+            raise_level(fleet)
+            return_straggler(fleet)
+            refuse_downgrade_and_return_old_disk(fleet, old_data)
+            fleet.wait_for_new_version(*NODES)
+        fleet.wait_for_releases({NEXT_RELEASE: len(NODES)})
+        assert count_epochs_without_version(fleet) == skipped_count
+        assert all(
+            versions and versions == sorted(versions) for versions in served_versions.values()
+        )
+        fleet.check_histories()
