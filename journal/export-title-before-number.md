@@ -8,6 +8,6 @@ Found by an independent test of the import. The values became positive loads, wi
 flag, like the same title without a number. So do the fields before a tariff, and `Channel: B1`.
 
 **Still open.** Without a unit, as in `Export,20481234`, the title is only noted. Refusing such titles was tried and undone: it
-rejected load files below `Feed-in: 8.2 ct/kWh` or a creation time. `test_an_export_title_before_a_meter_number_needs_a_flag` is an expected failure.
+rejected load files below `Feed-in: 8.2 ct/kWh` or a creation time. [Known headers](import-known-headers.md) replaced these rules.
 
-**Test.** `test_an_export_title_before_a_number_needs_a_flag` and the test after it in `tests/readings/test_import_ground_truth.py`.
+**Test.** `test_an_export_title_before_a_meter_number_needs_a_flag` in `tests/readings/test_import_remarks.py`.

@@ -9,8 +9,10 @@ total and a high last total are neither.
 **Undone attempt.** Up to three changes of over 100 kWh and 20 times any sustained load became gaps. That
 dropped real pulses of load.
 
-**Still open.** A swap to a higher total and a pulse of that energy give identical files, so no rule on
-the totals is right for both. The import keeps the reading, and reports peaks above 50 times the mean.
+**Decision.** A swap to a higher total and a pulse of that energy give identical files, so no rule on the
+totals is right for both. A wrong gap loses one reading, whereas a wrong load spoils a history. An isolated
+change above 50 kW and above 10 times every other load is therefore a reported gap. Pulses that recur more
+than 3 times, or that last two intervals, remain load.
 
-**Test.** `test_a_jump_of_a_register_is_a_gap` (an expected failure) and
+**Test.** `test_a_jump_of_a_register_is_a_gap` and
 `test_pulses_and_coarse_steps_of_a_register_are_load` in `tests/readings/test_import_exact_names.py`.

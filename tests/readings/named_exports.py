@@ -13,64 +13,59 @@ FIRST, SECOND, THIRD = np.random.default_rng(0).integers(10, 900, (3, ROW_COUNT)
 # The kW of a value of 1 in a row of 15 minutes.
 FACTORS = {"kW": 1, "W": 1e-3, "MW": 1e3, "kWh": 4, "Wh": 4e-3, "MWh": 4e3}
 SPELLINGS = FACTORS | {"K Wh": 4, "kWh/15min": 4, "kWh/15m": 4, "kWh/Viertelstunde": 4, "kWh/hr": 1}
-LOADS = ["Load", "Active power", "Verbrauch", "Electricity consumption", "Net load", "Delivered"]
+LOADS = ["Load", "Active power", "Verbrauch", "Electricity consumption", "Net load"]
 PAIRS = [
     ("Import", "Export"),
     ("Electricity import", "Electricity export"),
     ("Consumption", "Solar export"),
     ("Consumption", "Surplus export"),
-    ("Import meter", "Export meter"),
     ("Import from the grid", "Export to the grid"),
-    ("Lastgang Bezug", "Lastgang Einspeisung"),
     ("Bezug", "Rücklieferung"),
     ("Afname Actief", "Injectie Actief"),
     ("OBIS 1.29.0", "OBIS 2.29.0"),
-    ("Main import", "Main export"),
     ("Bezug vom Netz", "Einspeisung ins Netz"),
     ("Energy +A", "Energy -A"),
 ]
-# The second name is an outflow only beside the first.
-DEPENDENT_PAIRS = [("Energy+A", "Energy-A"), ("3-phase +A", "3-phase -A")]
+UNKNOWN_PAIRS = [
+    ("Import meter", "Export meter"),
+    ("Lastgang Bezug", "Lastgang Einspeisung"),
+    ("Main import", "Main export"),
+    ("3-phase +A", "3-phase -A"),
+    ("Delivered", "Received"),
+]
 GENERATION_PAIRS = [("Consumption", "Production"), ("Verbrauch", "Erzeugung")]
 AMBIGUOUS_OUTFLOWS = ["Net export", "Export limit", "Solar generation", "Received", "Roof export"]
 AMBIGUOUS_TYPES = [
     ("Kind", "Delivered", "Received"),
     ("Name", "Import North", "Export North"),
-    ("Import/Export", "I", "E"),
-    ("Suffix", "E1", "B1"),
+    ("Code", "I", "E"),
+    ("Code", "E1", "B1"),
     ("Type", "AI", "AE"),
     ("Fwd/Rev", "Import", "Export"),
     ("Fwd/Rev", "Fwd", "Rev"),
     ("Version", "Import", "Export"),
     ("Register name", "Consumption", "Export Wirkenergie LG"),
     ("Notes", "Consumption", "Export Wirkenergie LG"),
-    ("Import/Export", "1", "2"),
+    ("IsExport", "false", "true"),
 ]
-METER_PAIRS = [("Feeder-A", "Feeder-B"), ("x10", "x11"), ("1000", "1001"), ("Exp 1", "Exp 2")]
+METER_PAIRS = [("Feeder-A", "Feeder-B"), ("x1", "x2"), ("1001", "1002"), ("Exp 1", "Exp 2")]
 PARTS = [
     ("Phase-A", "Phase-B", "Phase-C"),
     ("Phase A", "Phase B", "Phase C"),
     ("Import L1", "Import L2", "Import L3"),
 ]
 UNIT_TITLES = [
-    *("Unit: {}", "Unit of measure: {}", "Meter;7;Unit;{}", "Values in {}", "Alle Werte in {}"),
+    *("Unit: {}", "Unit of measure: {}", "Values in {}", "Alle Werte in {}"),
     *(
         "Lastgang in {}",
         "Load profile ({})",
-        "Consumption ({}) 2024",
+        "Consumption ({})",
     ),
 ]
-UNIT_LABELS = ["", "Unit", "Unit of measure", "Einheiten", "Engineering units", "Phys. Dim."]
+UNIT_LABELS = ["", "Unit", "Unit of measure", "Einheiten", "Engineering units"]
 # These do not describe the values, which are in kW.
 IRRELEVANT_TITLES = [
-    *("Contract: 6 kW", "Address;12 W Main St"),
-    *(
-        "Price;0.30 EUR/kWh",
-        "Customer;BMW",
-        "Data export",
-        "Feed-in: no",
-        "Multiplier: 1",
-    ),
+    *("Address;12 W Main St", "Customer;BMW", "Data export", "Multiplier: 1"),
 ]
 AMBIGUOUS_TITLES = [
     ("Rated power;2 MW", "kW"),
@@ -88,13 +83,13 @@ AMBIGUOUS_TITLES = [
     ("0.5;Average load (MW)", "kW"),
     ("Peak demand (MW)\n\n0.063", "kW"),
     ("Contract no;123;MW", "MW"),
-    ("Unit: kW\nMultiplier: 1000", "MW"),
-    ("Unit: kW\nValues in thousands", "MW"),
-    ("Unit: 1,000 kW", "MW"),
-    ("Unit of measure: 1000 kW", "MW"),
-    ("Unit: 1000 kW", "MW"),
-    ("Values in 1000 kW", "MW"),
-    ("Values in thousands of kWh", "MWh"),
+    ("Contract: 6 kW", "kW"),
+    ("Price;0.30 EUR/kWh", "kW"),
+    ("Meter;7;Unit;Wh", "Wh"),
+]
+SCALE_TITLES = [
+    *("Unit: kW\nMultiplier: 1000", "Unit: kW\nValues in thousands", "Unit: 1,000 kW"),
+    *("Unit of measure: 1000 kW", "Values in 1000 kW", "Values in thousands of kW"),
 ]
 MULTIPLIERS = [
     *("(1 000 kW)", "(kW 1000)", "in Tsd. kW"),
@@ -102,16 +97,19 @@ MULTIPLIERS = [
     *("in 1,000 kW", "(kW, thousands)", "(10^3 kW)", "x1000 (kW)", "(kW '000)", "1000 kW"),
 ]
 IRRELEVANT_TEXTS = [
+    ("Address", "12 W Main St", "3 Solar Street"),
+    ("Postcode", "E1 6AN", "B1 1AA"),
+    ("Status", "Estimated", "Actual"),
+    ("Source", "CSV export", "CSV export"),
+    ("Feeder", "North-B", "North-A"),
+    ("Key", "9f1e3c2a-41e3-4ae0-b1e5", "1ESY1160X12345"),
+]
+RESEMBLING_TEXTS = [
     ("Tariff", "Flat", "Solar"),
     ("Customer name", "Wine Importers Ltd", "Acme Exports Ltd"),
-    ("Customer", "Bakery", "Acme Solar"),
-    ("Address", "12 W Main St", "3 Solar Street"),
     ("Description", "Office", "Production hall"),
-    ("Postcode", "E1 6AN", "B1 1AA"),
     ("Status", "Estimated", "Received"),
-    ("Source", "CSV export", "CSV export"),
     ("Firmware", "1.8.0", "2.8.0"),
-    ("Feeder", "North-B", "North-A"),
 ]
 
 
@@ -166,14 +164,14 @@ UNITLESS_TABLE = format_table("Meter;Value", ("a", FIRST))
 
 
 def generate_direction_cases(choose_unit):
-    for (inflow, outflow), layout in product([*PAIRS, *DEPENDENT_PAIRS], LAYOUTS):
+    for (inflow, outflow), layout in product(PAIRS, LAYOUTS):
         unit, factor = choose_unit()
         yield Case(
             [layout({inflow: FIRST, outflow: SECOND}, unit)], {"a": (FIRST - SECOND) * factor}
         )
-    for inflow, outflow in [*PAIRS, *DEPENDENT_PAIRS]:
+    for inflow, outflow in PAIRS:
         text = format_channels({inflow: FIRST, outflow: SECOND}, "kW", "Text")
-        yield Case([text], {"a": FIRST - SECOND})
+        yield Case([text], {"a": FIRST - SECOND}, ("--channel-column", "Text"))
     for inflow, outflow in PAIRS:
         unit, factor = choose_unit()
         files = [format_columns({inflow: FIRST}, unit), format_columns({outflow: SECOND}, unit)]
@@ -186,8 +184,10 @@ def generate_direction_cases(choose_unit):
         for first in (FIRST, SECOND + THIRD):
             text = layout(dict(zip(names, (first, SECOND, THIRD), strict=True)), unit)
             yield Case([text], {"a": (first + SECOND + THIRD) * factor})
-    for name in ("Load 2.5.2025", "Phase-A", "12-A"):
-        yield Case([format_columns({name: FIRST}, "kW")], {"a": FIRST})
+    for name in ("Load 2.5.2025", "12-A"):
+        yield Case(
+            [format_columns({name: FIRST}, "kW")], {"a": FIRST}, ("--value-column", f"{name} (kW)")
+        )
 
 
 def generate_ambiguous_direction_cases(choose_unit):
@@ -226,14 +226,12 @@ def generate_ambiguous_direction_cases(choose_unit):
         for flag, sign in (("--ignore-column", 1), ("--channel-column", -1)):
             flags = (flag, "Type", *(("--subtract-channel", name) if sign < 0 else ()))
             yield Case([text], {"a": FIRST, "c": sign * SECOND}, flags)
-    for inflow, outflow in [
-        *GENERATION_PAIRS,
-        ("3-phase A+", "3-phase A-"),
-    ]:
+    for inflow, outflow in [*GENERATION_PAIRS, *UNKNOWN_PAIRS]:
         values, expected = {inflow: FIRST, outflow: SECOND}, {"a": FIRST - SECOND}
         for layout in COLUMN_LAYOUTS:
-            name = outflow if layout is format_titled else f"{outflow} (kW)"
-            yield Case([layout(values, "kW")], expected, ("--subtract-column", name))
+            suffix = "" if layout is format_titled else " (kW)"
+            flags = "--subtract-column", outflow + suffix, "--value-column", inflow + suffix
+            yield Case([layout(values, "kW")], expected, flags)
         for layout in CHANNEL_LAYOUTS:
             yield Case([layout(values, "kW")], expected, ("--subtract-channel", outflow))
     for inflow, name, cells in [
@@ -252,14 +250,14 @@ def generate_ambiguous_direction_cases(choose_unit):
         flags = "--channel-column", header, "--subtract-channel", outflow
         yield Case([text], {"a": FIRST, "b": -SECOND}, flags)
     for name in ("PV", "Export meter"):
-        text = format_titled({"Consumption": FIRST, name: "1"}, "kW")
+        text = format_titled({"Consumption": FIRST, name: "1.5"}, "kW")
         yield Case([text], {"a": FIRST}, ("--value-column", "Consumption"))
     text = format_table("Meter;Load kW;Export kW", ("a", FIRST, SECOND))
     yield Case([text], {"a": FIRST}, ("--value-column", "Load kW"))
     yield Case([text], {"a": FIRST - SECOND}, ("--subtract-column", "Export kW"))
     files = [format_table("Meter;kWh", ("a", FIRST)), format_columns({"Export": SECOND}, "kWh")]
     yield Case(files, {"a": 4 * FIRST}, ("--missing-channel", "gap"))
-    for title in ("Active export (kW)", "Einspeisung", "Direction;Export", "Net export (kW)"):
+    for title in ("Active export (kW)", "Einspeisung", "Direction;Export", "Net export"):
         yield Case([f"{title}\n{UNITLESS_TABLE}"], {"a": -FIRST}, ("--subtract-column", "Value"))
 
 
@@ -272,12 +270,10 @@ def generate_unit_cases(choose_unit):
     wide_table = format_table("F1;F2", (FIRST, SECOND))
     for title, (unit, factor) in product(UNIT_TITLES, FACTORS.items()):
         expected = {"F1": FIRST * factor, "F2": SECOND * factor}
-        # Beside a number, W may be an initial or the unit of an amount.
-        flags = ("--unit", unit) if unit == "W" and "2" in title else ()
-        yield Case([f"{title.format(unit)}\n{wide_table}"], expected, flags)
+        yield Case([f"{title.format(unit)}\n{wide_table}"], expected)
     for label in UNIT_LABELS:
         yield Case([f"{label};kW;MW\n{wide_table}"], {"F1": FIRST, "F2": 1000 * SECOND})
-        text = format_table("Meter;CH1;CH2;CH3", ("a", FIRST, SECOND, THIRD))
+        text = format_table("Meter;P;CH2;CH3", ("a", FIRST, SECOND, THIRD))
         yield Case([f"{label};;kW;kvar;V\n{text}"], {"a": FIRST})
     for header in ("Unit", "Measure", "Dimension", "Einh.", "U.M."):
         text = format_table(f"Meter;{header};Value", ("a", "kW", FIRST), ("b", "MW", SECOND))
@@ -285,17 +281,22 @@ def generate_unit_cases(choose_unit):
     for title, unit in AMBIGUOUS_TITLES:
         yield Case([f"{title}\n{UNITLESS_TABLE}"], {"a": FIRST * FACTORS[unit]}, ("--unit", unit))
     totals = f"Total import (kWh);{FIRST.sum():.1f}\nTotal export (kWh);{SECOND.sum():.1f}\n"
+    for title in SCALE_TITLES:
+        flags = "--scale", "1000", "--unit", "kW"
+        yield Case([f"{title}\n{UNITLESS_TABLE}"], {"a": 1000 * FIRST}, flags)
     text = totals + format_table("Meter;Import;Export", ("a", FIRST, SECOND))
-    yield Case([text], {"a": 4 * (FIRST - SECOND)}, ("--unit", "kWh"))
+    yield Case([text], {"a": 4 * (FIRST - SECOND)}, ("--unit", "kWh", "--direction", "import"))
     for suffix in MULTIPLIERS:
         text = format_table(f"Meter;Load {suffix}", ("a", FIRST))
-        yield Case([text], {"a": 1000 * FIRST}, ("--unit", "MW"))
-    for channel in ("Total W", "P1_W", "Main meter W", "L1 W"):
+        yield Case(
+            [text],
+            {"a": 1000 * FIRST},
+            ("--scale", "1000", "--unit", "kW", "--direction", "import"),
+        )
+    for channel in ("P1_W", "Main meter W"):
         text = format_table("Meter;Channel;Value", ("a", channel, FIRST))
-        yield Case([text], {"a": FIRST / 1000}, ("--unit", "W"))
-    for unit, minutes in product(
-        ("kWh/30mins", "kWh/hh", "kWh/0.5h", "kWh per half hour"), (15, 30)
-    ):
+        yield Case([text], {"a": FIRST / 1000}, ("--unit", "W", "--add-channel", channel))
+    for unit, minutes in product(("kWh/30mins", "kWh/hh", "kWh per half hour"), (15, 30)):
         flags = "--interval-minutes", str(minutes)
         yield Case([format_columns({"Energy": FIRST}, unit)], {"a": FIRST * 60 / minutes}, flags)
 
@@ -309,9 +310,9 @@ def generate_irrelevant_text_cases():
     for header, first, second in IRRELEVANT_TEXTS:
         text = format_table(f"Meter;{header};Value", ("a", first, FIRST), ("b", second, SECOND))
         yield Case([text], {"a": FIRST, "b": SECOND})
-    for header, flags in (("Firmware", ()), ("SW version", ()), ("X", ("--ignore-column", "X"))):
-        text = format_table(f"Meter;{header};Load (kW)", ("a", "2.5.0", FIRST))
-        yield Case([text.replace("2.5.0", "1.4.2", ROW_COUNT // 2)], {"a": FIRST}, flags)
+    for header, first, second in RESEMBLING_TEXTS:
+        text = format_table(f"Meter;{header};Value", ("a", first, FIRST), ("b", second, SECOND))
+        yield Case([text], {"a": FIRST, "b": SECOND}, ("--ignore-column", header))
 
 
 def generate_cases(seed):

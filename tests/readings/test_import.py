@@ -19,7 +19,7 @@ def import_text(tmp_path):
 
 def test_untidy_long_table_of_energy(import_text):
     text = (
-        "\ufeffTrial export,,,\r\nCreated,2014-01-01,,\r\n\r\n"
+        "\ufeffTrial data,,,\r\nCreated,2014-01-01,,\r\n\r\n"
         "LCLid,stdorToU, DATETIME ,KWH/hh (per half hour) \r\n"
         "007,Std,2013-01-01 01:00:00.0000000, 0.5 \r\n"
         "007,Std,2013-01-01 00:00:00.0000000, 0.25 \r\n"
@@ -171,8 +171,8 @@ def test_parquet_with_given_or_synthesized_mesh(tmp_path):
 
 
 def test_remarks_are_not_a_meter_and_accounting_signs_are_negative(import_text):
-    text = "time,a,Remarks\n2024-01-01T00:00Z,(1.5),checked\n2024-01-01T01:00Z,2.5-,\n"
-    assert import_text(text) == build_rows("a", "2024-01-01T00:00Z", 60, [-1.5, -2.5])
+    text = "time,a10,Remarks\n2024-01-01T00:00Z,(1.5),checked\n2024-01-01T01:00Z,2.5-,\n"
+    assert import_text(text) == build_rows("a10", "2024-01-01T00:00Z", 60, [-1.5, -2.5])
 
 
 def test_device_list_may_have_grouped_digits_and_trailing_delimiters(tmp_path):

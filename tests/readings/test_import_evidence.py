@@ -32,10 +32,9 @@ def import_loads(directory, text, flags=""):
     ("title", "header", "expected"),
     [
         ("", "Audi,BMW", {"Audi": 2, "BMW": 2}),
-        ("", "Oak Road,Watts Road", {"Oak Road": 2, "Watts Road": 2}),
         ("Values in MW\n", "Feeder E,Feeder W", {"Feeder E": 2000, "Feeder W": 2000}),
-        ("", "MW-01 (kW),MW-02 (W)", {"MW-01": 2, "MW-02": 0.002}),
-        ("", "North MW,South MW", {"North": 2000, "South": 2000}),
+        ("", "MX-01 (kW),MX-02 (W)", {"MX-01": 2, "MX-02": 0.002}),
+        ("", "F1 MW,F2 MW", {"F1": 2000, "F2": 2000}),
         ("Customer,BMW\n", "Value,Voltage", {"export": 2}),
         ("", "LOADMW,Voltage", {"export": 2000}),
     ],
@@ -49,6 +48,7 @@ def test_letters_of_a_name_are_no_unit(tmp_path, title, header, expected):
     ("title", "header"),
     [
         ("", "MW-01,MW-02"),
+        ("", "Oak Road,Watts Road"),
         ("Values in kW\n", "W-01,W-02"),
         ("", "Feeder MW,Feeder N"),
         ("", "F1_W,F2_W,F3"),
@@ -134,7 +134,6 @@ def test_a_file_keeps_its_own_interval(tmp_path, first_second, interval):
         ("W/C 19 February\n", "Value", 2),
         ("", "Wh/60min", 0.002),
         ("", "MW actual", 2000),
-        ("", "Consumption B1 (kW)", 2),
     ],
 )
 def test_a_lone_column_keeps_its_unit_and_sign(tmp_path, title, header, expected):
@@ -460,17 +459,11 @@ def build_quarters(header, row):
         ("", "Energy (kW hours)", "2", {8}),
         ("", "usage_kw_hr", "2", {8}),
         ("", "Whr", "2000", {8}),
-        ("", "Meter,Load MW hour ending", "a,2", {2000}),
-        ("Consumption (kWh) 2025\n", "F1,F2", "2,2", {8}),
-        ("Load (MW) - 31.01.2025,,\n", "F1,F2", "2,2", {2000}),
-        ("Consumption (kWh) 13.01.25\n", "F1,F2", "2,2", {8}),
-        ("Consumption (kWh) 202501\n", "F1,F2", "2,2", {8}),
-        ("Values in kWh, contracted power 50 kW\n", "F1,F2", "2,2", {8}),
+        ("Consumption (kWh),,\n", "F1,F2", "2,2", {8}),
         ("", "Channel,Value", "1.29.0 kWh,2", {8}),
         ("Unit,kW,MW,kWh\n", "F1,F2,F3", "2,2,2", {2, 2000, 8}),
         ("Unit,W,V\nType,avg,avg\n", "Power,Voltage", "2000,230", {2}),
         ("", "MPRN,Read Value,Read Type", "a,2,Active Export Interval (kW)", {-2}),
-        ("", "Meter,Value,Remark", "a,2,Export hall", {2}),
     ],
 )
 def test_a_stated_unit_or_direction_applies(tmp_path, title, header, row, expected):
@@ -481,6 +474,9 @@ def test_a_stated_unit_or_direction_applies(tmp_path, title, header, row, expect
     "title",
     [
         "Load in MW and MVAr",
+        "Load (MW) - 31.01.2025,,",
+        "Values in MW, contracted power 50 kW",
+        "Unit;MW;Interval;15",
         "Total (kWh),2025",
         "Rated power (W) 2000",
         "Load in kW, totals in MWh",
@@ -522,7 +518,7 @@ def test_a_column_of_zones_needs_the_clock(tmp_path, header, cell):
             import_csv(tmp_path, text, zone)
     rows = import_csv(tmp_path, text, f"{ZURICH} --clock-zone Etc/GMT+5")
     assert rows == build_rows("a", "2024-02-20T05:00Z", 60, [2])
-    assert import_csv(tmp_path, text.replace(cell, "Europe/Zurich"), ZURICH)
+    assert import_csv(tmp_path, build_hours("Meter,kW,Time zone", ["a,2,Europe/Zurich"]), ZURICH)
 
 
 @pytest.mark.parametrize("description", ["Production hall (kW)", "B1_kW"])

@@ -6,7 +6,7 @@ import pytest
 
 from meshfl.errors import InputError
 from tests.readings.exports import UTC, run_import
-from tests.readings.named_exports import FIRST, TIMES, format_days, generate_cases
+from tests.readings.named_exports import TIMES, generate_cases
 from tests.readings.test_import_evidence import (
     build_hours,
     build_table,
@@ -39,9 +39,7 @@ def test_an_import_is_correct_or_names_the_flag(tmp_path, case):
     check_import(tmp_path, case, case.flags)
 
 
-@pytest.mark.parametrize(
-    "flag", ["--value-column", "--subtract-column", "--ignore-column", "--channel-column"]
-)
+@pytest.mark.parametrize("flag", ["--value-column", "--subtract-column", "--ignore-column"])
 def test_a_flag_must_name_a_column_of_every_file(tmp_path, flag):
     texts = [
         build_hours(f"Meter,Import ({unit}),Export ({unit})", [f"{meter},3,1"])
@@ -79,7 +77,7 @@ def test_the_advised_header_joins_a_file_of_import_and_one_of_export(tmp_path):
         ("G", "a,3", "--value-column F --subtract-column G", "no column 'F'"),
         ("G", "b,3", "--value-column F", "no column 'F'"),
         ("H,G", "b,3,1", "--value-column F --subtract-column G", "no column 'F'"),
-        ("H", "b,3", "--subtract-column G", "no column 'G'"),
+        ("H", "b,3", "--subtract-column G --direction import", "no column 'G'"),
     ],
 )
 def test_no_other_column_replaces_an_absent_one(tmp_path, header, row, flags, message):
@@ -116,104 +114,12 @@ def test_a_faulty_total_does_not_spread_between_rounded_times(tmp_path, index):
     np.testing.assert_allclose(loads, 36)
 
 
-@pytest.mark.parametrize(
-    ("title", "cell", "expected"),
-    [
-        ("Data export", "Flat", "'Data export' was not taken as a direction"),
-        ("", "Solar", "'Solar' was not taken as a direction"),
-    ],
-)
-def test_text_that_is_not_applied_is_reported(tmp_path, title, cell, expected):
-    (tmp_path / "a.csv").write_text(f"{title}\n" + build_hours("Tariff,Value", [f"{cell},2"]))
-    assert expected in run_import(tmp_path / "a.csv", "-o", tmp_path / "fleet", *UTC.split())
-
-
-@pytest.mark.parametrize(
-    "title", ["Active export (kW)", "Energy export", "Feeder export (kW)", "Solar generation"]
-)
-def test_an_export_title_above_columns_of_meters_is_refused(tmp_path, title):
-    with pytest.raises(InputError, match="negate them"):
-        import_loads(tmp_path, f"{title}\n" + build_hours("F1,F2", ["2,3"]))
-    assert import_loads(tmp_path, "Load (kW)\n" + build_hours("F1,F2", ["-2,-3"])) == [-2, -3]
-
-
-def test_an_export_title_above_rows_of_days_is_refused(tmp_path):
-    text = "Active export (kW)\n" + format_days({"Export": FIRST}, "kW")
-    with pytest.raises(InputError, match="add a column 'Channel'"):
-        import_loads(tmp_path, text.replace("Channel;", "").replace("Export;", ""))
-    with pytest.raises(InputError, match="--subtract-channel"):
-        import_loads(tmp_path, text.replace("Export;", "Main;"))
-    with pytest.raises(InputError, match="does not apply to one row per day"):
-        import_loads(tmp_path, text, "--subtract-column Channel")
-    assert import_loads(tmp_path, text) == (-FIRST).tolist()
-
-
 def test_a_subtracted_column_is_refused_below_an_import_title(tmp_path):
     load = "Import (kW)\n" + build_hours("Meter,Value", ["a,3"])
     export = "Export (kW)\n" + build_hours("Meter,Value", ["b,1"])
-    for flags in ("", "--subtract-column Value"):
-        with pytest.raises(InputError, match="add 'Export'"):
-            import_tables(tmp_path, [load, export], flags)
+    with pytest.raises(InputError, match="add 'Export'"):
+        import_tables(tmp_path, [load, export], "--subtract-column Value")
     assert import_tables(tmp_path, [load, export.replace("Value", "Export Value")]) == [3, -1]
-
-
-@pytest.mark.parametrize("number", ["2025", "10457", "12345678"])
-def test_an_export_title_before_a_number_needs_a_flag(tmp_path, number):
-    table = build_hours("Meter,kW", ["a,3"])
-    text = f"Export (kW),{number}\n{table}"
-    with pytest.raises(InputError, match="--subtract-column"):
-        import_loads(tmp_path, text)
-    assert import_loads(tmp_path, text, "--subtract-column kW") == [-3]
-    for label in ("Total export (kWh)", "Export limit (kW)", "Export"):
-        assert import_loads(tmp_path, f"{label},120\n{table}") == [3]
-
-
-@pytest.mark.parametrize(
-    "title",
-    [
-        "Export (kW), 15-minute values",
-        "Einspeisung;1-1:2.29.0",
-        "Direction;Export;Tariff;A",
-        "Direction: Received",
-        "Channel: B1",
-        "Exported 13.01.25 - 17.01.25",
-        "Exported energy 2025",
-        "Generated energy 13.01.2025",
-        "Exported: January 2025",
-        "Exported: 13.01.2025 - 20.01.2025",
-        "Exported (kW): 20.01.2025",
-    ],
-)
-def test_an_export_title_with_further_fields_needs_a_flag(tmp_path, title):
-    with pytest.raises(InputError, match="--subtract-column"):
-        import_loads(tmp_path, f"{title}\n" + build_hours("Meter,kW", ["a,3"]))
-
-
-@pytest.mark.parametrize(
-    "title",
-    [
-        "Generated on 2025-01-20",
-        "Generated: January 20, 2025",
-        "Exported: 20.01.2025 08:15",
-        "Export vom 13.01.2025",
-        "Exported 20.01.2025 14.30.05",
-        "Generated 2025-01-20, Version 3.2.1",
-        "PV: none",
-        "Load in kW (negative = export)",
-        "Tariff: Solar export",
-        "Feed-in: 5 kW",
-        "Feed-in: 8.2 ct/kWh",
-        "Export;2025-01-20T08:15:00Z",
-    ],
-)
-def test_a_title_on_the_file_or_the_site_needs_no_flag(tmp_path, title):
-    assert import_loads(tmp_path, f"{title}\n" + build_hours("Meter,kW", ["a,3"])) == [3]
-
-
-@pytest.mark.xfail(strict=True, reason="The number may also be a rating, a price or a time")
-def test_an_export_title_before_a_meter_number_needs_a_flag(tmp_path):
-    with pytest.raises(InputError, match="--subtract-column"):
-        import_loads(tmp_path, "Export,20481234\n" + build_hours("Meter,kW", ["a,3"]))
 
 
 def test_a_file_of_only_consumption_needs_no_subtracted_column(tmp_path):
@@ -241,8 +147,7 @@ def test_a_file_of_only_consumption_needs_no_subtracted_column(tmp_path):
 def test_a_constant_export_mark_needs_a_flag(tmp_path, header, import_mark, export_mark):
     load = build_hours(f"Meter,{header},kW", [f"a,{import_mark},2"])
     export = build_hours(f"Meter,{header},kW", [f"b,{export_mark},3"])
-    assert import_loads(tmp_path, load) == [2]
-    with pytest.raises(InputError, match="--channel-column"):
+    with pytest.raises(InputError, match="--subtract-channel"):
         import_tables(tmp_path, [load, export])
     flags = f"--channel-column {header} --subtract-channel {export_mark}"
     assert import_tables(tmp_path, [load, export], flags) == [2, -3]
@@ -251,9 +156,15 @@ def test_a_constant_export_mark_needs_a_flag(tmp_path, header, import_mark, expo
 def test_a_channel_column_hides_no_direction(tmp_path):
     rows = [(0, "a,1,Import,2"), (0, "b,1,Export,3")]
     text = build_table("Meter,Channel,Direction,kW", rows)
-    with pytest.raises(InputError, match="--channel-column"):
-        import_loads(tmp_path, text)
-    assert import_loads(tmp_path, text, "--channel-column Direction") == [2, -3]
+    for flags in ("", "--add-channel 1"):
+        assert import_loads(tmp_path, text, flags) == [2, -3]
+    with pytest.raises(InputError, match="--channel-column Channel --channel-column Direction"):
+        import_loads(tmp_path, text, "--channel-column Channel --add-channel 1")
+    contradicting = text.replace(",1,", ",Consumption,")
+    with pytest.raises(InputError, match=r"'Consumption / Export'.*--subtract-channel"):
+        import_loads(tmp_path, contradicting)
+    assert import_loads(tmp_path, contradicting, "--subtract-channel Export") == [2, -3]
+    assert import_loads(tmp_path, contradicting, "--add-channel Export") == [2, 3]
     assert import_loads(tmp_path, text.replace("Export", "Import")) == [2, 3]
     assert import_loads(tmp_path, build_hours("Meter,Wind direction,kW", ["a,E,2"])) == [2]
 

@@ -1,13 +1,16 @@
 """`meshfl import`."""
 
+import math
 from pathlib import Path
 from typing import Annotated
 
 from rich.console import Console
 from typer import Argument, Option
 
+from meshfl.errors import InputError
 from meshfl.readings.importing.options import (
     DecimalMark,
+    Direction,
     DuplicatePolicy,
     ImportOptions,
     IntervalLabel,
@@ -33,8 +36,11 @@ def run_import(
     meter_columns: Annotated[
         bool, Option("--meter-columns", help="Each numeric column is a meter.")
     ] = False,
+    direction: Annotated[
+        Direction | None, Option(help="What a positive value measures. Export negates all values.")
+    ] = None,
     channel_column: Annotated[
-        str | None, Option(help="Column of channels to net per meter.")
+        list[str] | None, Option(help="Column of channels to net per meter. Repeatable.")
     ] = None,
     add_channel: Annotated[
         list[str] | None, Option(help="Channel that measures consumption. Repeatable.")
@@ -47,9 +53,15 @@ def run_import(
         MissingChannelPolicy | None, Option(help="What a channel without a value counts as.")
     ] = None,
     ignore_column: Annotated[list[str] | None, Option(help="Column to skip. Repeatable.")] = None,
+    missing_mark: Annotated[
+        list[str] | None,
+        Option(metavar="COLUMN=CELL", help="Cell that marks its row as a gap. Repeatable."),
+    ] = None,
     unit: Annotated[
         Unit | None, Option(case_sensitive=False, help="Mean power, or energy per interval.")
     ] = None,
+    scale: Annotated[float | None, Option(help="Factor by which to multiply all values.")] = None,
+    scale_column: Annotated[str | None, Option(help="Column of factors, one per row.")] = None,
     register_totals: Annotated[
         bool | None,
         Option(
@@ -102,6 +114,10 @@ def run_import(
     """Convert meter exports to a fleet. Columns and formats are detected where unambiguous."""
     from meshfl.readings.importing.importer import import_fleet
 
+    if scale is not None and not 0 < scale < math.inf:
+        raise InputError(
+            f"--scale must be positive, got {scale}; --direction export negates values"
+        )
     options = ImportOptions(
         device_column=device_column,
         timestamp_column=timestamp_column,
@@ -109,13 +125,17 @@ def run_import(
         value_columns=tuple(value_column or ()),
         subtract_columns=tuple(subtract_column or ()),
         has_meter_columns=meter_columns,
-        channel_column=channel_column,
+        direction=direction,
+        channel_columns=tuple(channel_column or ()),
         subtract_channels=tuple(subtract_channel or ()),
         add_channels=tuple(add_channel or ()),
         ignore_channels=tuple(ignore_channel or ()),
         missing_channel=missing_channel,
         ignore_columns=tuple(ignore_column or ()),
+        missing_marks=tuple(map(_parse_missing_mark, missing_mark or ())),
         unit=unit,
+        scale=scale,
+        scale_column=scale_column,
         has_register_totals=register_totals,
         time_zone=time_zone,
         clock_zone=clock_zone,
@@ -138,3 +158,10 @@ def run_import(
     with Console(stderr=True).status("Importing") as status:
         summary = import_fleet(files, output, options, status.update)
     print(f"Wrote {output}\n{summary.format_text()}")
+
+
+def _parse_missing_mark(text: str) -> tuple[str, str]:
+    column, separator, cell = text.rpartition("=")
+    if not separator:
+        raise InputError(f"--missing-mark needs COLUMN=CELL, such as Status=F; got {text!r}")
+    return column, cell

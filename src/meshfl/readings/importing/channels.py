@@ -10,18 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.importing.exact_names import (
-    find_channel_direction,
-    find_joint_directions,
-    resembles_outflow_channel,
-)
-from meshfl.readings.importing.options import ImportOptions, MissingChannelPolicy
+from meshfl.readings.importing.options import Direction, ImportOptions, MissingChannelPolicy
 from meshfl.readings.importing.records import Channel, Meter, RawReadings, SeriesKey
-from meshfl.readings.importing.vocabulary import (
-    Direction,
-    find_direction,
-    names_single_part,
-)
 
 # Tariff registers alternate, but both can have a row for the interval in which the tariff changes.
 _MAX_OVERLAP_SHARE = 0.1
@@ -43,11 +33,10 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
     columns: dict[str, set[str]] = defaultdict(set)
     for key in parts:
         columns[key.source].add(key.channel.column)
-    names = {key.channel.name for key in parts} - {""}
-    has_named_import = any(find_direction(name) in (None, Direction.IMPORT) for name in names)
+    has_named_import = any(key.channel.names and key.direction != Direction.EXPORT for key in parts)
     are_kinds_complete = has_named_import and any(key.channel == Channel() for key in parts)
     lone_keys = {key for key in parts if len(columns[key.source]) == 1}
-    net_keys = {key for key in lone_keys if key.channel == Channel() and not key.is_named_import}
+    net_keys = {key for key in lone_keys if key.channel == Channel() and not key.direction}
     groups: dict[tuple[frozenset[str], bool, bool], dict[SeriesKey, Meter]] = defaultdict(dict)
     for key, meter in parts.items():
         netted_columns = frozenset(() if key in lone_keys else columns[key.source])
@@ -56,16 +45,13 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
     return list(groups.values())
 
 
-def find_incomplete_intervals(
-    device_id: str, groups: list[dict[SeriesKey, Meter]], options: ImportOptions
-) -> list[NDArray[np.int64]]:
+def find_incomplete_intervals(groups: list[dict[SeriesKey, Meter]]) -> list[NDArray[np.int64]]:
     """Return for each of `groups` the times at which it lacks a direction that the meter has."""
     times: dict[tuple[int, Direction | None], list[NDArray[np.int64]]] = defaultdict(list)
     for index, group in enumerate(groups):
-        subtracted = _select_subtracted(device_id, {key.channel.name for key in group}, options)
         for key, meter in group.items():
             if len(meter.loads):
-                times[index, _get_direction(key, subtracted)].append(meter.timestamps)
+                times[index, key.direction].append(meter.timestamps)
     directions = {direction for _, direction in times}
     has_export, has_only_export = Direction.EXPORT in directions, directions == {Direction.EXPORT}
     incomplete = []
@@ -80,17 +66,6 @@ def find_incomplete_intervals(
         lone_exports = np.setdiff1d(exports, net_loads) if lacks_import else exports[:0]
         incomplete.append(np.union1d(lone_imports, lone_exports))
     return incomplete
-
-
-def _get_direction(key: SeriesKey, subtracted_channels: set[str]) -> Direction | None:
-    """Return whether the series of `key` is import or export, or None for net load."""
-    if key.channel.is_subtracted_column or key.channel.name in subtracted_channels:
-        return Direction.EXPORT
-    named = find_direction(key.channel.name) or find_direction(key.channel.column)
-    if named in (Direction.EXPORT, Direction.GENERATION):
-        # A flag adds this series, because its values are signed as net load.
-        return Direction.EXPORT
-    return Direction.IMPORT if named or key.is_named_import else None
 
 
 def count_incomplete_intervals(
@@ -111,15 +86,14 @@ def net_channels(
     """Return the signed sum. An interval that lacks a channel is a gap in the sum."""
     if list(channels) == [Channel()]:
         return channels[Channel()]
-    subtracted = _select_subtracted(device_id, {channel.name for channel in channels}, options)
     imports: dict[Channel, Meter] = {}
     exports: dict[Channel, Meter] = {}
     for channel, meter in channels.items():
         if not len(meter.loads):
             readings.counts["channels of a meter without any value, left out of its net load"] += 1
             continue
-        if channel.is_subtracted_column or channel.name in subtracted:
-            _refuse_signed_export(device_id, channel, meter, options)
+        if channel.is_subtracted:
+            _refuse_signed_export(device_id, channel, meter)
             exports[channel] = meter._replace(loads=0.0 - meter.loads)
             verb = "subtracted from"
         else:
@@ -128,8 +102,8 @@ def net_channels(
         noun, name = _describe_channel(channel)
         readings.add_note(f"{noun.title()} {name!r} is {verb} net load (--subtract-{noun}).")
     for group in (imports, exports):
-        _refuse_total(device_id, group, options)
-    _refuse_signed_import(device_id, imports, exports, options)
+        _refuse_total(device_id, group)
+    _refuse_signed_import(device_id, imports, exports)
     terms = [*_join_alternating(imports.values()), *_join_alternating(exports.values())]
     if _are_interleaved(_add_meters(imports.values()), _add_meters(exports.values())):
         terms = _join_alternating(terms)
@@ -145,12 +119,10 @@ def _describe_channel(channel: Channel) -> tuple[str, str]:
     return ("column", channel.column) if channel.column else ("channel", channel.name)
 
 
-def _refuse_signed_export(
-    device_id: str, channel: Channel, meter: Meter, options: ImportOptions
-) -> None:
+def _refuse_signed_export(device_id: str, channel: Channel, meter: Meter) -> None:
     """Refuse to subtract an export whose values are negative already, unless a flag says so."""
     noun, name = _describe_channel(channel)
-    if meter.loads.sum() < 0 and not _is_subtracted_by_flag(channel, options):
+    if meter.loads.sum() < 0 and not channel.has_flag:
         flag = "--value-column for each column" if channel.column else "--add-channel"
         raise InputError(
             f"meter {device_id!r} has negative values in the {noun} {name!r}; pass {flag} "
@@ -159,14 +131,11 @@ def _refuse_signed_export(
 
 
 def _refuse_signed_import(
-    device_id: str,
-    imports: dict[Channel, Meter],
-    exports: dict[Channel, Meter],
-    options: ImportOptions,
+    device_id: str, imports: dict[Channel, Meter], exports: dict[Channel, Meter]
 ) -> None:
     """Refuse to subtract an export from a load that is negative by it, unless a flag says so."""
     for (load_channel, load), (channel, export) in product(imports.items(), exports.items()):
-        if load.loads.min() >= 0 or _is_subtracted_by_flag(channel, options):
+        if load.loads.min() >= 0 or channel.has_flag:
             continue
         outflow = load._replace(loads=np.minimum(load.loads, 0))
         if _includes_load(outflow, export) or _includes_load(export, outflow):
@@ -182,20 +151,13 @@ def _refuse_signed_import(
             )
 
 
-def _is_subtracted_by_flag(channel: Channel, options: ImportOptions) -> bool:
-    return channel.name in options.subtract_channels or (
-        channel.is_subtracted_column and bool(options.subtract_columns)
-    )
-
-
-def _refuse_total(device_id: str, channels: dict[Channel, Meter], options: ImportOptions) -> None:
+def _refuse_total(device_id: str, channels: dict[Channel, Meter]) -> None:
     """Refuse to add two `channels` of one direction if one of them may include the other."""
     for channel, total in channels.items():
         others = {other: meter for other, meter in channels.items() if other.name != channel.name}
-        if not others or channel.name in (*options.add_channels, *options.subtract_channels):
+        if not others or channel.has_flag:
             continue
-        if names_single_part(channel.name):
-            # A name such as "L1+L2+L3" or "3-phase" is shown to be a total by its values alone.
+        if channel.is_part:
             parts = _add_meters(others.values())
             # "L1" beside only "L2" and "L3" is a part, even if it equals their sum.
             families = {re.sub(r"[1-9]|\b[ABC]\b", "1", other.name) for other in channels}
@@ -223,29 +185,6 @@ def _includes_load(total: Meter, part: Meter) -> bool:
     _, rows, part_rows = np.intersect1d(total.timestamps, part.timestamps, True, True)
     totals, parts = np.abs(total.loads[rows]), np.abs(part.loads[part_rows])
     return bool(np.minimum(totals, parts).sum() > _MIN_INCLUDED_SHARE * parts.sum())
-
-
-def _select_subtracted(device_id: str, names: set[str], options: ImportOptions) -> set[str]:
-    """Return the channels to subtract. Options decide first, then an exact direction."""
-    unlisted = sorted(names.difference(options.subtract_channels, options.add_channels, [""]))
-    directions = find_joint_directions(names - {""}, find_channel_direction)
-    adds_other_names = len(names) == 1 or options.subtract_channels
-    unknown = [
-        name
-        for name in unlisted
-        if not directions[name] and (not adds_other_names or resembles_outflow_channel(name))
-    ]
-    subtracted = {name for name in unlisted if directions[name] not in (None, Direction.IMPORT)}
-    if unknown:
-        problem = f"the channel {unknown[0]!r} of unknown direction"
-    elif subtracted and {Direction.EXPORT, Direction.GENERATION} <= set(map(find_direction, names)):
-        problem = "both export and generation, which may count the same energy"
-    else:
-        return subtracted.union(options.subtract_channels)
-    raise InputError(
-        f"meter {device_id!r} has {problem}; pass --add-channel, --subtract-channel or "
-        f"--ignore-channel for each of {sorted(names)[:12]}"
-    )
 
 
 def _are_interleaved(first: Meter, second: Meter) -> bool:

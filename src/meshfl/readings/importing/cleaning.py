@@ -2,7 +2,7 @@
 
 from collections import defaultdict, deque
 from collections.abc import Callable
-from functools import cache
+from functools import cache, cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,7 +14,11 @@ from meshfl.readings.importing.channels import (
     group_channels,
     net_channels,
 )
-from meshfl.readings.importing.interval_lengths import MeterIntervals, measure_fleet_interval
+from meshfl.readings.importing.interval_lengths import (
+    IntervalSummary,
+    MeterIntervals,
+    measure_fleet_interval,
+)
 from meshfl.readings.importing.intervals import IntervalLocator
 from meshfl.readings.importing.options import (
     DuplicatePolicy,
@@ -27,15 +31,18 @@ from meshfl.readings.importing.records import (
     EMPTY_VALUES,
     Channel,
     Meter,
+    MissingUnit,
     RawReadings,
     RawSeries,
     SeriesKey,
 )
 from meshfl.readings.importing.registers import convert_totals, resembles_register
-from meshfl.readings.importing.units import ENERGY_UNITS, KILO_FACTORS, MissingUnit
 from meshfl.readings.outliers import describe_outliers, find_outliers
 from meshfl.readings.series import MAX_LOAD_KW
 from meshfl.readings.time_zones import format_timestamp
+
+_ENERGY_UNITS = (Unit.WH, Unit.KWH, Unit.MWH)
+_KILO_FACTORS = {unit: {"W": 1e-3, "k": 1.0, "M": 1e3}[unit[0]] for unit in Unit}
 
 
 class Cleaner:
@@ -44,18 +51,23 @@ class Cleaner:
         self._options = options
         self._locator = IntervalLocator(options, readings)
         self._outlying_timestamps: list[NDArray[np.int64]] = []
-        # The median of the meters' intervals in seconds, or 0 if no meter shows one.
-        self._fleet_interval = 0
+        # The meters that remain to be converted, and the intervals of the others.
+        self._groups: deque[dict[SeriesKey, RawSeries]] = deque()
+        self._summaries: list[IntervalSummary] = []
+        self._units_by_source: dict[str, set[Unit]] = defaultdict(set)
 
     def build_meters(self) -> dict[str, Meter]:
         """Return the meters in the order of their identifiers."""
-        groups = self._group_series()
-        self._fleet_interval = measure_fleet_interval(map(MeterIntervals, groups))
+        for key in self._readings.list_keys():
+            if isinstance(key.unit, Unit):
+                self._units_by_source[key.source].add(key.unit)
+        self._groups = self._group_series()
         converted: dict[SeriesKey, Meter] = {}
-        while groups:
-            group = groups.popleft()
+        while self._groups:
+            group = self._groups.popleft()
             self._refuse_register_totals(group)
             intervals = MeterIntervals(group)
+            self._summaries.append(intervals.summarize_intervals())
             converted |= {key: self._convert_series(key, group[key], intervals) for key in group}
         # The order of the files decides among duplicates.
         parts: dict[str, dict[SeriesKey, Meter]] = defaultdict(dict)
@@ -67,6 +79,12 @@ class Cleaner:
             outliers = describe_outliers(np.concatenate(self._outlying_timestamps))
             self._readings.findings.append(f"{outliers}, set aside")
         return meters
+
+    @cached_property
+    def _fleet_interval(self) -> int:
+        """The median of the meters' intervals in seconds, which only a sparse meter needs."""
+        remaining = (MeterIntervals(group).summarize_intervals() for group in self._groups)
+        return measure_fleet_interval([*self._summaries, *remaining])
 
     def _group_series(self) -> deque[dict[SeriesKey, RawSeries]]:
         """Return the series of each meter whose times are comparable before they are localized."""
@@ -81,7 +99,7 @@ class Cleaner:
 
     def _select_series(self, series: dict[SeriesKey, RawSeries]) -> dict[SeriesKey, RawSeries]:
         """Drop the ignored channels, and the series that are not active power or energy."""
-        options, names = self._options, {key.channel.name for key in series}
+        options, names = self._options, {name for key in series for name in key.channel.names}
         for flag, given in (
             ("--subtract-channel", options.subtract_channels),
             ("--add-channel", options.add_channels),
@@ -92,7 +110,7 @@ class Cleaner:
                     f"{flag} {min(unknown)!r} is not among the channels "
                     f"{sorted(names)[:12]}; check it and --channel-column"
                 )
-        keys = [key for key in series if key.channel.name not in options.ignore_channels]
+        keys = [key for key in series if not key.channel.is_ignored(options)]
         ignored_count = sum(len(series[key].values) for key in series.keys() - keys)
         self._readings.counts["values skipped by --ignore-channel"] += ignored_count
         others = {key for key in keys if key.unit == MissingUnit.OTHER_QUANTITY}
@@ -108,9 +126,9 @@ class Cleaner:
             return
         channels: dict[Channel, list[tuple[SeriesKey, RawSeries]]] = defaultdict(list)
         for key, series in group.items():
-            unit = self._options.unit or key.unit
-            if unit in ENERGY_UNITS or not isinstance(unit, Unit):
-                factor = KILO_FACTORS[unit] if isinstance(unit, Unit) else 1
+            unit = self._get_unit(key) or key.unit
+            if unit in _ENERGY_UNITS or not isinstance(unit, Unit):
+                factor = _KILO_FACTORS[unit] if isinstance(unit, Unit) else 1
                 channels[key.channel].append((key, series._replace(values=series.values * factor)))
         for parts in channels.values():
             if len(parts) > 1:
@@ -134,14 +152,14 @@ class Cleaner:
         def measure_lengths() -> NDArray[np.int64]:
             if options.interval_minutes:
                 return np.full(len(series.values), options.interval_minutes * 60)
-            return intervals.measure_lengths(key, is_end, self._fleet_interval)
+            return intervals.measure_lengths(key, is_end, lambda: self._fleet_interval)
 
         unit = self._choose_unit(key, measure_lengths)
-        loads = series.values * KILO_FACTORS[unit]
+        loads = series.values * (_KILO_FACTORS[unit] * (options.scale or 1))
         if options.has_register_totals:
             localized = self._locator.locate_totals(key, series)
         else:
-            if unit in ENERGY_UNITS:
+            if unit in _ENERGY_UNITS:
                 self._check_stated_interval(key, measure_lengths())
                 loads *= 3600 / measure_lengths()
                 for length in np.unique(measure_lengths()):
@@ -172,14 +190,20 @@ class Cleaner:
                 "--interval-minutes with the time that one value covers"
             )
 
+    def _get_unit(self, key: SeriesKey) -> Unit | None:
+        """One --unit cannot be meant for the series of a file that states several."""
+        stated = key.unit if isinstance(key.unit, Unit) else None
+        if stated and len(self._units_by_source[key.source]) > 1:
+            return stated
+        return self._options.unit or stated
+
     def _choose_unit(
         self, key: SeriesKey, measure_lengths: Callable[[], NDArray[np.int64]]
     ) -> Unit:
-        given, stated = self._options.unit, key.unit if isinstance(key.unit, Unit) else None
-        if stated and given and stated != given:
-            self._readings.add_note(f"A file says {stated}, but --unit {given} was applied.")
-        unit = given or stated
-        if self._options.has_register_totals and unit not in ENERGY_UNITS:
+        unit = self._get_unit(key)
+        if isinstance(key.unit, Unit) and key.unit != unit:
+            self._readings.add_note(f"A file says {key.unit}, but --unit {unit} was applied.")
+        if self._options.has_register_totals and unit not in _ENERGY_UNITS:
             problem = "--register-totals needs a unit of energy"
         elif unit:
             return unit
@@ -199,7 +223,7 @@ class Cleaner:
             return self._net_channels(device_id, parts)
         positions = {key: position for position, key in enumerate(parts)}
         meters, ranks, incomplete = [], [], []
-        lone_times = find_incomplete_intervals(device_id, groups, options)
+        lone_times = find_incomplete_intervals(groups)
         for group, times in zip(groups, lone_times, strict=True):
             meter = self._net_channels(device_id, group)
             is_gap = np.isin(meter.timestamps, times)

@@ -4,38 +4,70 @@ import io
 import re
 from collections.abc import Callable, Iterable
 from dataclasses import replace
+from itertools import islice, pairwise
 
 import pyarrow as pa
 
 from meshfl.errors import InputError
 from meshfl.readings.cells import NULL_PATTERN, encode_text
 from meshfl.readings.importing.containers import Export
-from meshfl.readings.importing.exact_names import names_only_load
+from meshfl.readings.importing.cues import Topic, has_cue
+from meshfl.readings.importing.known_names import (
+    TIMESTAMP_NAMES,
+    UNIT_NAME,
+    find_unit,
+    fold_name,
+    matches_name,
+    split_unit,
+)
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
-from meshfl.readings.importing.unit_evidence import holds_only_units
-from meshfl.readings.importing.units import find_declared_unit, names_other_quantity
-from meshfl.readings.importing.vocabulary import TIMESTAMP_NAMES, UNIT_NAMES, fold_name
-from meshfl.readings.tables import TableFile, open_table, split_line
+from meshfl.readings.tables import TableFile, is_blank, open_table, split_line
 
 # Distinct cells sampled per column: more than a day has intervals of 5 minutes.
 _SAMPLE_SIZE = 300
+# A table is metadata if another header follows within this many lines.
+_METADATA_LINES = 6
+_NULL_CELL = re.compile(NULL_PATTERN)
+
+
+class ColumnSamples:
+    """Each column's first distinct cells, wherever in the table they are."""
+
+    def __init__(self, column_count: int) -> None:
+        self.cells: list[dict[str, None]] = [{} for _ in range(column_count)]
+
+    def add_chunk(self, chunk: list[pa.Array]) -> None:
+        # Rows may omit the last columns, or end with a delimiter.
+        for sample, column in zip(self.cells, chunk, strict=False):
+            if len(sample) < _SAMPLE_SIZE and not pa.types.is_nested(column.type):
+                sample.update(dict.fromkeys(_list_distinct_cells(column)))
+
+
+def sample_columns(table: TableFile) -> ColumnSamples:
+    samples = ColumnSamples(len(table.names))
+    for chunk in table.read_chunks(range(len(table.names))):
+        samples.add_chunk(chunk)
+    return samples
 
 
 class Columns:
     """The columns of a table that have no role yet."""
 
-    def __init__(self, table: TableFile, options: ImportOptions) -> None:
+    def __init__(self, table: TableFile, samples: ColumnSamples, options: ImportOptions) -> None:
         self.table = table
         self.names = dict(enumerate(table.names))
-        self._samples = _sample_columns(table)
+        self._raw_samples = list(map(list, samples.cells))
+        self._samples = [[c for c in cells if not _is_null(c)] for cells in self._raw_samples]
         names_by_flag = {
             "--device-column": (options.device_column,),
             "--timestamp-column": (options.timestamp_column,),
             "--time-column": (options.time_column,),
             "--value-column": options.value_columns,
             "--subtract-column": options.subtract_columns,
-            "--channel-column": (options.channel_column,),
+            "--channel-column": options.channel_columns,
+            "--scale-column": (options.scale_column,),
+            "--missing-mark": tuple(name for name, _ in options.missing_marks),
             "--ignore-column": options.ignore_columns,
         }
         for flag, names in names_by_flag.items():
@@ -55,6 +87,9 @@ class Columns:
     def get_sample(self, index: int) -> list[str]:
         """Return the column's first distinct cells, without those that stand for a gap."""
         return self._samples[index]
+
+    def get_raw_sample(self, index: int) -> list[str]:
+        return self._raw_samples[index]
 
     def take_column(self, given: str | None, patterns: Iterable[str], flag: str) -> int | None:
         """Return the column named `given`, or else the match of the earliest of `patterns`."""
@@ -105,77 +140,91 @@ def _find_named_column(table: TableFile, name: str) -> int | None:
 def open_export(export: Export, options: ImportOptions) -> tuple[TableFile, list[str]]:
     """Return the table, and the title lines above its header."""
     given = options.timestamp_column
-    table = open_table(
-        export.path,
-        lambda cells, following: _is_header(cells, following, given),
-        f"with the --timestamp-column {given!r}"
-        if given
-        else "that names a timestamp column; add a header line or pass --timestamp-column",
-        export.display_name,
-    )
-    if table.delimiter is None:
-        return table, []
-    with table.path.open("rb") as file:
-        title_lines = file.read(table.header_offset).decode().splitlines()
-        file.seek(table.data_offset)
-        first_line = io.TextIOWrapper(file, "utf-8", newline="").readline()
-    table = _merge_unit_row(table, first_line)
-    for line in [line for line in title_lines if _has_column_units(table, line)]:
-        cells = split_line(line, table.delimiter or ",")
-        table = _append_units(table, [cell if _names_unit(cell) else "" for cell in cells])
-        title_lines.remove(line)
-    return replace(table, allows_short_rows=True), title_lines
-
-
-def _names_unit(cell: str) -> bool:
-    is_symbol = len(fold_name(cell)) <= len("kvarh")
-    return is_symbol and bool(find_declared_unit(cell) or names_other_quantity(f"({cell})"))
-
-
-def _has_column_units(table: TableFile, line: str) -> bool:
-    """Return whether the title `line` gives the columns different units."""
-    cells = split_line(line, table.delimiter or ",")
-    units = set(filter(_names_unit, cells))
-    if len(cells) != len(table.names) or len(units) < 2 or not any(map(find_declared_unit, units)):
-        return False
-    # In "Zone,A,W", the label makes the symbols names. That of a unit row may be a date format.
-    labels = [cell for cell in cells if cell and cell not in units]
-    if labels == cells[:1] and holds_only_units(cells[0], cells):
-        return True
-    return all(
-        names_only_load(
-            cell, *UNIT_NAMES, *TIMESTAMP_NAMES, "[dmyhstj]+|measure(ment)?|engineering"
+    metadata_headers: list[list[str]] = []
+    while True:
+        table = open_table(
+            export.path,
+            lambda cells, below: cells not in metadata_headers and _is_header(cells, below, given),
+            f"with the --timestamp-column {given!r}"
+            if given
+            else "that names a timestamp column; add a header line or pass --timestamp-column",
+            export.display_name,
         )
-        for cell in labels
+        if table.delimiter is None:
+            return table, []
+        with table.path.open("rb") as file:
+            title_lines = file.read(table.header_offset).decode("utf-8-sig").splitlines()
+            file.seek(table.data_offset)
+            first_lines = list(islice(io.TextIOWrapper(file, "utf-8", newline=""), _METADATA_LINES))
+        rows = [split_line(line, table.delimiter) for line in first_lines if not is_blank(line)]
+        if not any(_starts_table(*pair, table, given) for pair in pairwise(rows[1:])):
+            break
+        metadata_headers.append(table.names)
+    table, titles = _take_subheaders(table, first_lines)
+    for line in title_lines:
+        if _has_column_units(table, cells := split_line(line, table.delimiter or ",")):
+            table = _append_units(table, ["", *cells[1:]])
+        elif not is_blank(line):
+            titles.append(line.strip(",;|\t "))
+    return replace(table, allows_short_rows=True), titles
+
+
+def _starts_table(
+    cells: list[str], following: list[str], table: TableFile, timestamp_column: str | None
+) -> bool:
+    """Return whether `cells` is another header than that of `table`, which is then metadata."""
+    has_other_length = len(list(filter(None, cells))) != len(list(filter(None, table.names)))
+    is_header = _is_header(cells, following, timestamp_column)
+    return has_other_length and is_header and any(map(is_date_like, following))
+
+
+def _take_subheaders(table: TableFile, lines: list[str]) -> tuple[TableFile, list[str]]:
+    """Skip the `lines` of text below the header. A row of units extends the column names."""
+    subtitles = []
+    for line in lines:
+        cells = split_line(line, table.delimiter or ",")
+        if "\0" in line or cells == table.names:
+            break
+        if any(is_date_like(cell) or re.fullmatch(r"\W*\d[-+\d.,:]*", cell) for cell in cells):
+            break
+        if any(find_unit(cell) or has_cue(cell, Topic.UNIT) for cell in cells):
+            # The first cell may be the label of the row.
+            label = "" if matches_name(cells[0], UNIT_NAME, "ts") else cells[0]
+            table = _append_units(table, [label, *cells[1:]])
+        elif not is_blank(line):
+            subtitles.append(line.strip(",;|\t \r\n"))
+        table = replace(table, data_offset=table.data_offset + len(line.encode()))
+    return table, subtitles
+
+
+def _has_column_units(table: TableFile, cells: list[str]) -> bool:
+    """Return whether the `cells` of a title line give the columns different known units."""
+    units = [find_unit(cell) for cell in cells[1:] if cell]
+    # In "Zone,A,W", the label makes the symbols names. That of a unit row may be a date format.
+    return (
+        len(cells) == len(table.names)
+        and matches_name(cells[0], UNIT_NAME, "[dmyhstj/]*")
+        and None not in units
+        and len(set(units)) > 1
     )
-
-
-def _merge_unit_row(table: TableFile, line: str) -> TableFile:
-    """If `line`, the first below the header, holds only units, append them to the column names."""
-    cells = split_line(line, table.delimiter or ",")
-    if re.search(r"\d\d|\b\d", line) or not any(map(find_declared_unit, cells)):
-        return table
-    return replace(_append_units(table, cells), data_offset=table.data_offset + len(line.encode()))
 
 
 def _append_units(table: TableFile, cells: list[str]) -> TableFile:
-    units = dict(enumerate(cell.strip("()[]") for cell in cells))
-    names = [f"{name} ({units[i]})" if units.get(i) else name for i, name in enumerate(table.names)]
+    units = {i: text for i, cell in enumerate(cells) if (text := cell.strip("()[]")) != "-"}
+    names = [
+        f"{name} ({unit})" if (unit := units.get(i)) and not _ends_with_unit(name, unit) else name
+        for i, name in enumerate(table.names)
+    ]
     return replace(table, names=names)
 
 
-def _sample_columns(table: TableFile) -> list[list[str]]:
-    """Return each column's first distinct cells, wherever in the table they are."""
-    samples: list[dict[str, None]] = [{} for _ in table.names]
-    for chunk in table.read_chunks(range(len(samples))):
-        for sample, column in zip(samples, chunk, strict=True):
-            if len(sample) < _SAMPLE_SIZE and not pa.types.is_nested(column.type):
-                sample.update(dict.fromkeys(_list_distinct_cells(column)))
-    return [[cell for cell in sample if not _is_null(cell)] for sample in samples]
+def _ends_with_unit(name: str, unit: str) -> bool:
+    stated = split_unit(name)[1]
+    return stated is not None and stated == find_unit(unit)
 
 
 def _is_null(cell: str) -> bool:
-    return re.match(NULL_PATTERN, cell.lower()) is not None
+    return _NULL_CELL.match(cell.lower()) is not None
 
 
 def _list_distinct_cells(column: pa.Array) -> list[str]:

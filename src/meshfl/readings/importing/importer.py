@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 
@@ -47,10 +48,13 @@ def import_fleet(
     _check_inputs([*files, options.devices_path, options.links_path, options.labels_path], output)
     readings = RawReadings()
     cleaner = Cleaner(readings, options)
-    with create_fleet_directory(output, options.overwrite) as directory:
+    with (
+        create_fleet_directory(output, options.overwrite) as directory,
+        TemporaryDirectory(prefix="meshfl-import-") as scratch_directory,
+    ):
         for number, path in enumerate(files, 1):
             report_progress(f"Reading file {number} of {len(files)}")
-            _read_file(path, options, readings)
+            _read_file(path, Path(scratch_directory), options, readings)
         if options.subtract_columns and not readings.has_subtracted_column:
             raise InputError(
                 f"--subtract-column: no column {options.subtract_columns[0]!r} in any file"
@@ -75,17 +79,19 @@ def import_fleet(
     return summary
 
 
-def _read_file(path: Path, options: ImportOptions, readings: RawReadings) -> None:
+def _read_file(
+    path: Path, scratch_directory: Path, options: ImportOptions, readings: RawReadings
+) -> None:
     """Read every table in `path`. Among several sheets, those without a header are skipped."""
     table_count, unnamed_sheet_count = 0, 0
     empty_error = InputError(f"{path} holds no table")
     for export in unpack_exports(path, options, readings):
         if delimiter := find_nem12_delimiter(export):
-            Nem12Reader(export, bool(options.clock_zone), readings).read_records(delimiter)
+            Nem12Reader(export, options, readings).read_records(delimiter)
             table_count += 1
             continue
         try:
-            reader = TableReader(export, options, readings)
+            reader = TableReader(export, scratch_directory / "intact.csv", options, readings)
         except MissingHeaderError as error:
             if export.sheet_count < 2 or options.sheets:
                 raise

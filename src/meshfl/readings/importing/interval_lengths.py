@@ -1,6 +1,6 @@
 """Measures the length of each reading's interval, from all files and channels of its meter."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from statistics import median_low
 from typing import NamedTuple
@@ -28,6 +28,11 @@ _MAX_JITTER_SHARE = 0.2
 _MIN_CONFLICT_SECONDS = 300
 # A few rows at a longer distance than this are more likely scattered readings than an interval.
 _MAX_CHANNEL_INTERVAL_SECONDS = 3600
+
+
+class IntervalSummary(NamedTuple):
+    regular_interval: int | None
+    usual_interval: int
 
 
 class _Runs(NamedTuple):
@@ -89,9 +94,8 @@ class MeterIntervals:
             self._times_by_source.setdefault(key.source, []).append(seconds[~np.isnan(values)])
         self._values = _Timeline(t for times in self._times_by_source.values() for t in times)
 
-    @property
-    def usual_interval(self) -> int:
-        return self._values.usual_interval
+    def summarize_intervals(self) -> IntervalSummary:
+        return IntervalSummary(self.regular_interval, self._values.usual_interval)
 
     @property
     def regular_interval(self) -> int | None:
@@ -99,16 +103,16 @@ class MeterIntervals:
         return self._values.usual_interval if len(self._values.runs.starts) else None
 
     def measure_lengths(
-        self, key: SeriesKey, is_end: bool, fleet_interval: int
+        self, key: SeriesKey, is_end: bool, get_fleet_interval: Callable[[], int]
     ) -> NDArray[np.int64]:
-        """Return the seconds of each interval of `key`. `fleet_interval` is the other meters'."""
+        """Return the seconds of each interval of `key`."""
         seconds = self._series[key].seconds
         if self._is_coarser_than_rows and not key.shares_rows:
             raise _build_error(key, "has values at a longer interval than its empty cells")
         if key.interval_seconds:
             return np.full(len(seconds), key.interval_seconds)
         if not self._has_own_interval:
-            return np.full(len(seconds), self._choose_sparse_interval(key, fleet_interval))
+            return np.full(len(seconds), self._choose_sparse_interval(key, get_fleet_interval()))
         if self._overlap_time is not None:
             time = format_wall_time(self._overlap_time)
             raise _build_error(key, f"has a reading at {time}, inside the previous one's interval")
@@ -177,11 +181,10 @@ class MeterIntervals:
         return interval
 
 
-def measure_fleet_interval(meters: Iterable[MeterIntervals]) -> int:
+def measure_fleet_interval(meters: list[IntervalSummary]) -> int:
     """Return the median regular interval, or else the finest of `meters`; 0 if they show none."""
-    pairs = [(meter.regular_interval, meter.usual_interval) for meter in meters]
-    finest = min((usual for _, usual in pairs if usual), default=0)
-    return median_low([regular for regular, _ in pairs if regular] or [finest])
+    finest = min((usual for _, usual in meters if usual), default=0)
+    return median_low([regular for regular, _ in meters if regular] or [finest])
 
 
 def _build_error(key: SeriesKey, problem: str) -> InputError:

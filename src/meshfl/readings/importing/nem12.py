@@ -12,9 +12,11 @@ import numpy as np
 from meshfl.errors import InputError
 from meshfl.readings.identifiers import normalize_identifier
 from meshfl.readings.importing.containers import Export
-from meshfl.readings.importing.options import IntervalLabel
-from meshfl.readings.importing.records import Channel, Clock, RawReadings, RawSeries, SeriesKey
-from meshfl.readings.importing.units import MissingUnit, find_unit
+from meshfl.readings.importing.known_names import find_unit
+from meshfl.readings.importing.options import ImportOptions, IntervalLabel
+from meshfl.readings.importing.records import Clock, MissingUnit, RawReadings, RawSeries, SeriesKey
+from meshfl.readings.importing.refusals import CHANNEL_ADVICE
+from meshfl.readings.importing.series_keys import decide_channel
 from meshfl.readings.series import DAY_SECONDS
 
 # Market time is UTC+10 throughout the year.
@@ -44,9 +46,10 @@ def find_nem12_delimiter(export: Export) -> str | None:
 
 
 class Nem12Reader:
-    def __init__(self, export: Export, has_clock_zone: bool, readings: RawReadings) -> None:
+    def __init__(self, export: Export, options: ImportOptions, readings: RawReadings) -> None:
         self._export = export
-        self._has_clock_zone = has_clock_zone
+        self._options = options
+        self._has_clock_zone = bool(options.clock_zone)
         self._readings = readings
         self._key: SeriesKey | None = None
         # The last 300 record, which 400 records may still amend.
@@ -78,10 +81,16 @@ class Nem12Reader:
         interval = int(record[8]) * 60
         if interval <= 0 or DAY_SECONDS % interval:
             raise ValueError(f"got {record[8]} minutes")
-        unit = find_unit(record[7]) or MissingUnit.OTHER_QUANTITY
-        device_id = normalize_identifier(record[1])
-        source, channel = self._export.display_name, Channel(record[4])
-        self._key = SeriesKey(source, device_id, channel, unit, IntervalLabel.START, interval)
+        entry, source = find_unit(record[7]), self._export.display_name
+        unit = entry.unit if entry and entry.unit else MissingUnit.OTHER_QUANTITY
+        channel, direction, is_decided = decide_channel((record[4],), self._options)
+        is_skipped = unit == MissingUnit.OTHER_QUANTITY or channel.is_ignored(self._options)
+        if not (is_decided or is_skipped):
+            raise InputError(f"{source}: the suffix {record[4]!r} is unknown; {CHANNEL_ADVICE}")
+        device_id, label = normalize_identifier(record[1]), IntervalLabel.START
+        self._key = SeriesKey(
+            source, device_id, channel, unit, label, interval, direction=direction
+        )
 
     def _read_day(self, record: list[str]) -> None:
         self._finish_day()

@@ -1,5 +1,6 @@
 """Numbers with either decimal mark and optional digit grouping."""
 
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
@@ -22,6 +23,10 @@ _PATTERNS = {
     mark: _TEMPLATE.replace("GROUP", _GROUP_SEPARATORS[mark]).replace("MARK", character)
     for mark, character in ((DecimalMark.POINT, r"\."), (DecimalMark.COMMA, ","))
 }
+
+
+def is_number(cell: str) -> bool:
+    return any(re.match(pattern, cell.lower()) for pattern in _PATTERNS.values())
 
 
 class NumberParser:

@@ -16,6 +16,13 @@ class Unit(StrEnum):
     MWH = "MWh"
 
 
+class Direction(StrEnum):
+    """What a positive value measures."""
+
+    IMPORT = "import"
+    EXPORT = "export"
+
+
 class IntervalLabel(StrEnum):
     START = "start"
     END = "end"
@@ -52,14 +59,20 @@ class ImportOptions:
     value_columns: tuple[str, ...] = ()
     subtract_columns: tuple[str, ...] = ()
     has_meter_columns: bool = False
-    # A channel in none of the three lists is added or subtracted by the direction in its name.
-    channel_column: str | None = None
+    direction: Direction | None = None
+    # A channel in none of the three lists is added or subtracted by its known name.
+    channel_columns: tuple[str, ...] = ()
     add_channels: tuple[str, ...] = ()
     subtract_channels: tuple[str, ...] = ()
     ignore_channels: tuple[str, ...] = ()
     missing_channel: MissingChannelPolicy | None = None
     ignore_columns: tuple[str, ...] = ()
+    # A column and the cell with which it marks a row as missing.
+    missing_marks: tuple[tuple[str, str], ...] = ()
     unit: Unit | None = None
+    # The values are multiplied by both.
+    scale: float | None = None
+    scale_column: str | None = None
     has_register_totals: bool | None = None
     # The fleet's zone, and the zone of timestamps without an offset where that differs.
     time_zone: str | None = None
@@ -82,3 +95,7 @@ class ImportOptions:
     # Fixes the synthesized mesh.
     seed: int = 0
     overwrite: bool = False
+
+    @property
+    def has_scale(self) -> bool:
+        return self.scale is not None or self.scale_column is not None

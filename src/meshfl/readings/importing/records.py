@@ -3,16 +3,15 @@
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from datetime import datetime
-from enum import IntEnum
+from enum import Enum, IntEnum, auto
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from meshfl.readings.importing.options import IntervalLabel, Unit
+from meshfl.readings.importing.options import Direction, ImportOptions, IntervalLabel, Unit
 from meshfl.readings.importing.second_fractions import average_rounded_rows, interpolate_totals
-from meshfl.readings.importing.units import MissingUnit
 
 EMPTY_VALUES = "empty or infinite values, left as gaps"
 
@@ -28,14 +27,35 @@ class Clock(IntEnum):
     LOCAL_OVERFLOW = 3
 
 
+class MissingUnit(Enum):
+    """Why a series has no `Unit`."""
+
+    UNSTATED = auto()
+    # The header names energy, but no unit.
+    UNSTATED_ENERGY = auto()
+    # The stated unit or quantity is not active power or energy.
+    OTHER_QUANTITY = auto()
+
+
 class Channel(NamedTuple):
     """One term of a meter's net load."""
 
-    # The cell of the channel column.
-    name: str = ""
+    # The cells of the channel columns.
+    names: tuple[str, ...] = ()
     # The header, where several value columns are netted.
     column: str = ""
-    is_subtracted_column: bool = False
+    is_subtracted: bool = False
+    # A flag gave the sign, so the values need not confirm it.
+    has_flag: bool = False
+    # A known phase, tariff or register, and so not a total.
+    is_part: bool = False
+
+    @property
+    def name(self) -> str:
+        return " / ".join(self.names)
+
+    def is_ignored(self, options: ImportOptions) -> bool:
+        return any(name in options.ignore_channels for name in self.names)
 
 
 class SeriesKey(NamedTuple):
@@ -56,8 +76,8 @@ class SeriesKey(NamedTuple):
     has_numbered_intervals: bool = False
     # The table has a column per meter, so an empty cell may lie in another meter's row.
     shares_rows: bool = False
-    # The header names import, so the series is no net load.
-    is_named_import: bool = False
+    # None for net load.
+    direction: Direction | None = None
     # The interval that a unit such as "kWh/30min" states.
     unit_seconds: int | None = None
 

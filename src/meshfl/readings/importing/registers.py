@@ -24,6 +24,12 @@ _MIN_DRIFT_SHARE = 0.25
 _MIN_REPEATED_FALLS = 3
 # A net register was reset if it falls by this many times the 90% quantile of those falls.
 _MIN_RESET_FALLS = 10
+# An isolated change is a jump, as at a meter swap, if its load exceeds both this many times every
+# other load and this power. A register has at most this many jumps, or this share of its changes.
+_MIN_JUMP_RATIO = 10
+_MIN_JUMP_KW = 50
+_MAX_JUMP_COUNT = 3
+_MAX_JUMP_SHARE = 0.001
 # Energy over a longer gap than this, or than the meter's interval, has no known time.
 _MAX_SPAN_SECONDS = 3600
 
@@ -99,6 +105,18 @@ def _find_discontinuities(values: NDArray[np.float64]) -> NDArray[np.bool_]:
     return is_discontinuity
 
 
+def _find_jumps(loads: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return the few isolated `loads` that are out of scale with all others."""
+    sizes = np.abs(loads)
+    max_count = min(max(_MAX_JUMP_COUNT, int(_MAX_JUMP_SHARE * len(sizes))), len(sizes) // 2)
+    largest = np.sort(sizes)[::-1][: max_count + 1]
+    is_step = largest[:-1] > np.maximum(_MIN_JUMP_RATIO * largest[1:], _MIN_JUMP_KW)
+    is_large = sizes >= largest[:-1][is_step].min(initial=np.inf)
+    # Load of a similar size in an adjacent interval shows that the meter can measure it.
+    padded = np.pad(sizes, 1)
+    return np.asarray(is_large & (sizes > _MIN_JUMP_RATIO * np.maximum(padded[:-2], padded[2:])))
+
+
 def convert_totals(totals: Meter, readings: RawReadings) -> Meter:
     """Return the mean kW from each of the sorted, distinct `totals` in kWh until the next one."""
     timestamps, values = totals
@@ -107,5 +125,8 @@ def convert_totals(totals: Meter, readings: RawReadings) -> Meter:
     is_gap = spans > max(_MAX_SPAN_SECONDS, 1.5 * (measure_interval(timestamps) or 0))
     readings.counts["intervals in which a register was reset, left as gaps"] += int(is_reset.sum())
     readings.counts["increases of a register over a gap, left as gaps"] += int(is_gap.sum())
-    is_kept = ~(is_reset | is_gap)
-    return Meter(timestamps[:-1][is_kept], (changes * 3600 / spans)[is_kept])
+    loads = changes * 3600 / spans
+    is_jump = _find_jumps(np.where(is_reset | is_gap, 0, loads))
+    readings.counts["intervals in which a register jumped, left as gaps"] += int(is_jump.sum())
+    is_kept = ~(is_reset | is_gap | is_jump)
+    return Meter(timestamps[:-1][is_kept], loads[is_kept])

@@ -1,21 +1,22 @@
 """Combines a row's date and time cells, and applies the clock that the file states."""
 
-import re
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as compute
 from numpy.typing import NDArray
 
-from meshfl.errors import InputError
 from meshfl.readings.cells import NO_TIMESTAMP, parse_numbers, parse_text
+from meshfl.readings.importing.cues import Topic, has_cue
+from meshfl.readings.importing.known_names import find_time_name, starts_with_time_name
 from meshfl.readings.importing.layouts import Layout
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.records import Clock, RawReadings
+from meshfl.readings.importing.refusals import CLOCK_ADVICE, LABEL_ADVICE, Refusals
 from meshfl.readings.importing.second_fractions import parse_rounding_errors
-from meshfl.readings.importing.timestamps import TimestampParser, parse_offset
-from meshfl.readings.importing.vocabulary import has_word
+from meshfl.readings.importing.time_columns import TimeColumns
+from meshfl.readings.importing.timestamps import TimestampParser
 from meshfl.readings.series import DAY_SECONDS
+from meshfl.readings.tables import TableFile
 
 # Columns by index. The entry None is a column of empty cells.
 Chunk = dict[int | None, pa.Array]
@@ -28,10 +29,16 @@ class RowTimeParser:
         self._options = options
         self._parser = TimestampParser(table, times.timestamp, options.day_first, readings)
         self._utc_offset = None if options.clock_zone else _find_stated_offset(layout, readings)
-        has_known_clock = options.clock_zone or self._utc_offset is not None
-        remark = None if has_known_clock else layout.zone_remark
-        is_fleet_in_utc = options.time_zone in (None, "UTC")
-        self._zone_remark = None if is_fleet_in_utc and _parse_zone(remark or "") == 0 else remark
+        self._has_local_times = False
+
+    @property
+    def unconfirmed_zone(self) -> str | None:
+        """The zone in which the times so far were read, unless their offsets or a flag give it."""
+        if self._options.clock_zone or not self._has_local_times:
+            return None
+        if self._utc_offset is None:
+            return self._options.time_zone or "UTC"
+        return f"UTC{self._utc_offset / 3600:+g}" if self._utc_offset else "UTC"
 
     def parse_chunk(self, chunk: Chunk) -> tuple[NDArray[np.int64], NDArray[np.int8]]:
         """Return each row's seconds, or NO_TIMESTAMP, and the Clock that they refer to."""
@@ -46,11 +53,7 @@ class RowTimeParser:
             is_overflow = offsets >= DAY_SECONDS + (times.label == IntervalLabel.END)
             clocks = mark_overflow(clocks, is_overflow)
         is_local = (clocks != Clock.UTC) & (seconds != NO_TIMESTAMP)
-        if self._zone_remark and is_local.any():
-            raise InputError(
-                f"{self._table.display_name} says {self._zone_remark[:80]!r}; pass the zone of its "
-                f"timestamps, such as --clock-zone UTC, or --clock-zone Etc/GMT-1 for UTC+1"
-            )
+        self._has_local_times |= bool(is_local.any())
         if self._utc_offset is not None:
             seconds, clocks[:] = seconds - self._utc_offset * is_local, Clock.UTC
         return seconds, clocks
@@ -60,19 +63,22 @@ class RowTimeParser:
         index = self._times.time_of_day
         return parse_rounding_errors(chunk[self._times.timestamp if index is None else index])
 
-    def check_label(self) -> None:
-        """After the last chunk, refuse starts at 24:00 unless the options confirm them."""
+    def check_times(self, refusals: Refusals) -> None:
+        """After the last chunk, refuse starts at 24:00 and headers that may name another clock."""
         example = self._parser.end_of_day_example
-        if (
-            example
-            and self._times.label == IntervalLabel.START
-            and not self._options.interval_label
-        ):
-            raise self._table.build_value_error(
-                example,
-                "suggests that times label the interval's end; "
-                "pass --interval-label end or --interval-label start",
+        is_start = self._times.label == IntervalLabel.START
+        if example and is_start and not self._options.interval_label:
+            refusals.add_problem(
+                f"{example!r} suggests that times label interval ends", LABEL_ADVICE
             )
+        if self.unconfirmed_zone and (example := self._parser.zone_name_example):
+            refusals.add_problem(f"the timestamp {example!r} may name its zone", CLOCK_ADVICE)
+        for name in _list_time_headers(self._table, self._times) if self.unconfirmed_zone else ():
+            entry = find_time_name(name)
+            if entry and entry.utc_offset_seconds in (None, self._utc_offset):
+                continue
+            if starts_with_time_name(name) or "(" in name or has_cue(name.upper(), Topic.CLOCK):
+                refusals.add_problem(f"the header {name!r} may bear on the clock", CLOCK_ADVICE)
 
     def _parse_offsets(self, column: pa.Array, interval_seconds: int) -> NDArray[np.float64]:
         """Convert interval numbers to seconds since midnight."""
@@ -110,20 +116,10 @@ def _find_stated_offset(layout: Layout, readings: RawReadings) -> int | None:
     ):
         readings.add_note("INT96 timestamps were read as UTC, as Spark writes them (--clock-zone).")
         return 0
-    if times.time_of_day is not None:
-        name += " " + table.names[times.time_of_day]
-    offset = _parse_zone(name)
-    if offset is None and has_word(name, r"(utc|gmt)\d*") and not has_word(name, "bst"):
-        raise InputError(
-            f"{table.display_name}: cannot read the offset in {name!r}; pass --clock-zone"
-        )
-    return offset
+    entries = filter(None, map(find_time_name, _list_time_headers(table, times)))
+    offsets = (entry.utc_offset_seconds for entry in entries)
+    return next((offset for offset in offsets if offset is not None), None)
 
 
-def _parse_zone(text: str) -> int | None:
-    """Return the seconds ahead of UTC that `text` names, or None unless it names one offset."""
-    text = re.sub("[\u2010-\u2015\u2212]", "-", text).replace("\xb1", "+")
-    if match := re.search(r"(?i)(?:utc|gmt)\s*([+-])\s*(\d\d?(?::?\d\d)?)(?![.,:/]?[+-]?\d)", text):
-        return parse_offset(match[1] + match[2])
-    has_number = re.search(r"(?i)(utc|gmt)\s*[+-]?\s*\d", text)
-    return 0 if has_word(text, "utc|gmt") and not (has_number or has_word(text, "bst")) else None
+def _list_time_headers(table: TableFile, times: TimeColumns) -> list[str]:
+    return [table.names[i] for i in (times.timestamp, times.time_of_day) if i is not None]

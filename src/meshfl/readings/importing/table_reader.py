@@ -1,59 +1,26 @@
 """Reads a table of any layout into RawReadings."""
 
-import re
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as compute
 from numpy.typing import NDArray
 
-from meshfl.readings.cells import (
-    NO_TIMESTAMP,
-    check_present,
-    encode_text,
-    parse_text,
-)
-from meshfl.readings.identifiers import normalize_identifier
+from meshfl.readings.cells import NO_TIMESTAMP, check_present, encode_text, parse_text
 from meshfl.readings.importing.containers import Export
-from meshfl.readings.importing.direction_texts import refuse_direction_code
+from meshfl.readings.importing.damaged_rows import scan_table
+from meshfl.readings.importing.headers import open_export
 from meshfl.readings.importing.layouts import detect_layout
 from meshfl.readings.importing.numbers import NumberParser
-from meshfl.readings.importing.options import ImportOptions, IntervalLabel, Unit
-from meshfl.readings.importing.records import (
-    EMPTY_VALUES,
-    Channel,
-    Clock,
-    RawReadings,
-    RawSeries,
-    SeriesKey,
-)
+from meshfl.readings.importing.options import ImportOptions, IntervalLabel
+from meshfl.readings.importing.records import EMPTY_VALUES, Clock, RawReadings, RawSeries, SeriesKey
+from meshfl.readings.importing.refusals import Refusals
+from meshfl.readings.importing.remarks import RemarkChecker
 from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overflow
-from meshfl.readings.importing.unit_evidence import (
-    UnitMention,
-    choose_unit,
-    find_cell_unit,
-    find_channel_unit,
-    find_meter_units,
-    find_quantity_unit,
-)
-from meshfl.readings.importing.units import (
-    MissingUnit,
-    find_interval_seconds,
-    find_unit,
-    names_other_quantity,
-    strip_unit_suffix,
-)
-from meshfl.readings.importing.vocabulary import (
-    ENERGY_WORDS,
-    REGISTER_WORDS,
-    Direction,
-    find_direction,
-    has_word,
-)
-from meshfl.readings.series import DAY_SECONDS, measure_interval
+from meshfl.readings.importing.series_keys import KeyBuilder
+from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.topology import find_summary_label
-
-_ROUNDED_IDENTIFIER = re.compile(r"\d([.,]\d+)?e\+\d\d", re.IGNORECASE)
 
 # A result of encode_text, and that of an absent column, which broadcasts to any row count.
 _EncodedText = tuple[list[str], NDArray[np.int32]]
@@ -61,18 +28,26 @@ _NO_TEXT: _EncodedText = [""], np.zeros(1, np.int32)
 
 
 class TableReader:
-    def __init__(self, export: Export, options: ImportOptions, readings: RawReadings) -> None:
-        self._export = export
+    """`scratch_path` receives the intact rows of a damaged file."""
+
+    def __init__(
+        self, export: Export, scratch_path: Path, options: ImportOptions, readings: RawReadings
+    ) -> None:
         self._options = options
         self._readings = readings
-        self._layout = layout = detect_layout(export, options)
-        self._table = table = layout.table
+        table, title_lines = open_export(export, options)
+        table, samples = scan_table(table, scratch_path, readings)
+        self._table = table
+        self._layout = layout = detect_layout(table, title_lines, samples, options)
         self._times = RowTimeParser(layout, options, readings)
         self._numbers = NumberParser(table, layout.values.indexes, options.decimal_mark)
+        scale_columns = [] if layout.scale is None else [layout.scale]
+        self._factors = NumberParser(table, scale_columns, options.decimal_mark)
         self._offsets = np.array(list((layout.times.offsets or {0: 0}).values()))
-        self._interval = layout.times.numbered_seconds or measure_interval(self._offsets)
-        self._header_units = self._find_header_units()
-        self._keys: dict[tuple[str, str, str], list[SeriesKey]] = {}
+        self._refusals = Refusals(table.display_name, options)
+        self._key_builder = KeyBuilder(layout, export.default_device_id, options, self._refusals)
+        self._keys: dict[tuple[str, ...], list[SeriesKey]] = {}
+        self._footer_lines: dict[str, None] = {}
 
     @property
     def has_meter_identifiers(self) -> bool:
@@ -82,33 +57,32 @@ class TableReader:
         layout = self._layout
         self._readings.add_note(layout.describe_roles())
         self._readings.has_subtracted_column |= bool(layout.values.subtracted)
-        if layout.outflow_remarks:
-            self._readings.add_note(
-                f"Text such as {layout.outflow_remarks[0][:80]!r} was not taken as a direction "
-                "(--channel-column, --subtract-column)."
-            )
         columns = layout.list_used_columns()
         unused = sorted(set(range(len(self._table.names))).difference(columns))
         if names := [name for index in unused if (name := self._table.names[index])]:
             self._readings.add_note(f"Unused columns: {', '.join(map(repr, names))}.")
-        if names := [repr(self._table.names[index]) for index in layout.unused_numeric_columns]:
+        if names := [
+            repr(self._table.names[index]) for index in layout.list_unused_numeric_columns()
+        ]:
             self._readings.add_finding(f"columns of numbers that are not load: {', '.join(names)}")
-        if names := [repr(self._table.names[index]) for index in layout.values.homonyms]:
-            self._readings.add_note(
-                f"Taken as names of meters, not as quantities or units: {', '.join(names)} "
-                "(--ignore-column)."
-            )
         for arrays in self._table.read_chunks(columns):
             chunk: Chunk = dict(zip(columns, arrays, strict=True))
             chunk[None] = pa.repeat("", len(arrays[0]))
             if len(arrays[0]):
                 self._read_chunk(chunk)
-        self._times.check_label()
+        self._times.check_times(self._refusals)
+        keys, zone = self._key_builder.list_load_keys(), self._times.unconfirmed_zone
+        checker = RemarkChecker(layout, keys, zone, self._options, self._refusals)
+        checker.check_remarks(list(self._footer_lines))
+        self._refusals.raise_problems()
 
     def _read_chunk(self, chunk: Chunk) -> None:
         layout = self._layout
         values = self._numbers.parse_columns([chunk[index] for index in layout.values.indexes])
         if footer_rows := self._find_footer_rows(chunk, values):
+            footers = (parse_text(cells.take(footer_rows)).to_pylist() for cells in chunk.values())
+            for cells in zip(*footers, strict=True):
+                self._footer_lines[" ".join(filter(None, cells))] = None
             count = int(np.isfinite(values[footer_rows]).any(axis=1).sum())
             self._readings.counts["summary rows, skipped"] += count
             rows = np.delete(np.arange(len(values)), footer_rows)
@@ -116,12 +90,13 @@ class TableReader:
                 {index: cells.take(rows) for index, cells in chunk.items()},
                 values[rows],
             )
+        values = self._apply_row_columns(chunk, values)
         seconds, clocks = self._times.parse_chunk(chunk)
         is_blank = seconds == NO_TIMESTAMP
         check_present(self._table, is_blank[:, None], values, "timestamp")
         texts = [
             _NO_TEXT if index is None else encode_text(chunk[index])
-            for index in (layout.device, layout.channel, layout.unit)
+            for index in (layout.device, layout.unit, *layout.channels)
         ]
         device_ids, device_codes = texts[0]
         if layout.device is not None and "" in device_ids:
@@ -145,6 +120,19 @@ class TableReader:
             key_indexes = np.broadcast_to(key_indexes, is_kept.shape)[is_kept]
         errors = 0 if layout.times.offsets else self._times.parse_rounding_errors(chunk)[rows, None]
         self._readings.add_chunk(keys, key_indexes, series, errors)
+
+    def _apply_row_columns(self, chunk: Chunk, values: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Apply --scale-column and --missing-mark."""
+        if self._layout.scale is not None:
+            values = values * self._factors.parse_columns([chunk[self._layout.scale]])
+        for index, marks in self._layout.missing_marks.items():
+            cells, codes = encode_text(chunk[index])
+            is_missing = np.array([cell.casefold() in marks for cell in cells], bool)[codes]
+            count = int(np.isfinite(values[is_missing]).sum())
+            self._readings.counts["values with a --missing-mark, left as gaps"] += count
+            self._readings.counts[EMPTY_VALUES] -= count
+            values = np.where(is_missing[:, None], np.nan, values)
+        return values
 
     def _find_footer_rows(self, chunk: Chunk, values: NDArray[np.float64]) -> list[int]:
         """Return the rows without a date that hold no value, or that are labeled as totals."""
@@ -179,96 +167,19 @@ class TableReader:
     ) -> tuple[list[SeriesKey], NDArray[np.intp]]:
         """Return the distinct series in `rows`, and their indexes by [row, value column].
 
-        `texts` holds the device, channel and unit cells of all `row_count` rows.
+        `texts` holds the device, unit and channel cells of all `row_count` rows.
         """
         layout = self._layout
-        (devices, channels, units), codes = zip(*texts, strict=True)
-        shape = (len(devices), len(channels), len(units))
+        columns, codes = zip(*texts, strict=True)
+        shape = tuple(map(len, columns))
         combined = np.broadcast_to(np.ravel_multi_index(codes, shape), row_count)[rows]
         combinations = np.sort(compute.unique(combined))
         indexes = combinations.searchsorted(combined)
         keys = []
-        for device, channel, unit in zip(*np.unravel_index(combinations, shape), strict=True):
-            cells = devices[device], channels[channel], units[unit]
+        for positions in zip(*np.unravel_index(combinations, shape), strict=True):
+            cells = tuple(column[i] for column, i in zip(columns, positions, strict=True))
             if cells not in self._keys:
-                self._keys[cells] = self._build_keys(*cells)
+                self._keys[cells] = self._key_builder.build_keys(*cells)
             keys += self._keys[cells]
         width = 1 if layout.times.offsets else len(layout.values.indexes)
         return keys, indexes[:, None] * width + np.arange(width)
-
-    def _build_keys(self, device_cell: str, channel_cell: str, unit_cell: str) -> list[SeriesKey]:
-        """Return the series of each value column, or the one series of a row per day."""
-        if _ROUNDED_IDENTIFIER.fullmatch(device_cell):
-            raise self._table.build_value_error(
-                device_cell,
-                "is a meter identifier that a spreadsheet has rounded; export that column as "
-                "text, or pass another --device-column",
-            )
-        values, times = self._layout.values, self._layout.times
-        indexes = values.indexes[:1] if times.offsets else values.indexes
-        keys = []
-        for index in indexes:
-            header = self._table.names[index]
-            meter = normalize_identifier(header if values.are_meters else device_cell)
-            is_subtracted = index in values.subtracted
-            # A lone column is the same channel in all files, however they spell its header.
-            lone_column = "export" if is_subtracted else ""
-            column = header if len(indexes) > 1 and not values.are_meters else lone_column
-            suffix = header.removeprefix(strip_unit_suffix(header))
-            quantity = suffix if index in values.homonyms else header
-            mention = self._header_units[index]
-            unit, unit_seconds = self._find_stated_unit(unit_cell, channel_cell, quantity, mention)
-            if values.are_meters and mention and (mention.is_explicit or mention.unit == unit):
-                meter = strip_unit_suffix(meter)
-            is_named_net = has_word(quantity, r"net|netto\w*")
-            key = SeriesKey(
-                source=self._table.display_name,
-                device_id=meter or normalize_identifier(self._export.default_device_id),
-                channel=Channel(normalize_identifier(channel_cell), column, is_subtracted),
-                unit=unit,
-                label=times.label,
-                interval_seconds=self._interval,
-                counts_from_midnight=bool(times.offsets or times.numbered_seconds),
-                is_named_register=has_word(quantity, REGISTER_WORDS),
-                has_numbered_intervals=times.has_numbered_columns or bool(times.numbered_seconds),
-                shares_rows=values.are_meters and len(indexes) > 1,
-                is_named_import=find_direction(quantity) == Direction.IMPORT and not is_named_net,
-                unit_seconds=unit_seconds,
-            )
-            if self._layout.channel is not None and unit != MissingUnit.OTHER_QUANTITY:
-                refuse_direction_code(
-                    self._table, self._layout.channel, key.channel.name, self._options
-                )
-            keys.append(key)
-        return keys
-
-    def _find_header_units(self) -> dict[int, UnitMention | None]:
-        values = self._layout.values
-        headers = [self._table.names[index] for index in values.indexes]
-        mentions = (
-            find_meter_units(headers) if values.are_meters else map(find_quantity_unit, headers)
-        )
-        return dict(zip(values.indexes, mentions, strict=True))
-
-    def _find_stated_unit(
-        self, cell: str, channel: str, header: str, header_unit: UnitMention | None
-    ) -> tuple[Unit | MissingUnit, int | None]:
-        """Return the unit, and the seconds of an interval that it states."""
-        if any(map(names_other_quantity, (f"({cell})", channel))):
-            return MissingUnit.OTHER_QUANTITY, None
-        if cell and not (find_unit(cell) or self._options.unit):
-            raise self._table.build_value_error(
-                cell, f"is not one of the units {', '.join(Unit)}; remove those rows or pass --unit"
-            )
-        cell_unit = find_cell_unit(cell, self._layout.has_only_units)
-        row_units = [unit for unit in (cell_unit, find_channel_unit(channel)) if unit]
-        if not row_units and names_other_quantity(header) and not self._layout.values.are_meters:
-            return MissingUnit.OTHER_QUANTITY, None
-        mentions = [*row_units, *filter(None, [header_unit])]
-        titles, source = self._layout.title_units, self._table.display_name
-        if chosen := choose_unit(mentions, titles, self._options.unit, source):
-            if chosen in titles:
-                self._readings.add_note(f"A title line names the unit {chosen.unit} (--unit).")
-            return chosen.unit, find_interval_seconds(chosen.text)
-        is_energy = has_word(header, ENERGY_WORDS)
-        return (MissingUnit.UNSTATED_ENERGY if is_energy else MissingUnit.UNSTATED), None

@@ -3,20 +3,23 @@
 import re
 from dataclasses import dataclass
 
+import numpy as np
+
 from meshfl.errors import InputError
 from meshfl.readings.cells import encode_text
-from meshfl.readings.importing import vocabulary
+from meshfl.readings.importing import known_names
+from meshfl.readings.importing.cues import Topic, has_cue
 from meshfl.readings.importing.headers import Columns
+from meshfl.readings.importing.known_names import find_quantity, find_time_name, matches_name
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
+from meshfl.readings.importing.refusals import LABEL_ADVICE
 from meshfl.readings.importing.timestamps import (
     has_time_of_day,
     is_date_like,
     parse_time_of_day,
     strip_period_end,
 )
-from meshfl.readings.importing.units import strip_unit_suffix
-from meshfl.readings.importing.vocabulary import has_word, names_interval_end
-from meshfl.readings.series import DAY_SECONDS
+from meshfl.readings.series import DAY_SECONDS, measure_interval
 
 # Seconds per interval, by the number of intervals in a day of 24 or 25 hours.
 _INTERVALS_BY_COUNT = {
@@ -37,6 +40,13 @@ class TimeColumns:
     offsets: dict[int, int] | None = None
     # Whether those columns have numbers, such as H3, instead of times.
     has_numbered_columns: bool = False
+    # What their headers say apart from the time, such as "(kWh)".
+    column_text: str = ""
+
+    @property
+    def interval_seconds(self) -> int | None:
+        offsets = np.array(list((self.offsets or {}).values()), np.int64)
+        return self.numbered_seconds or measure_interval(offsets)
 
 
 def take_timestamp_column(columns: Columns, options: ImportOptions) -> int:
@@ -45,7 +55,7 @@ def take_timestamp_column(columns: Columns, options: ImportOptions) -> int:
     dates = columns.find_by_content(is_date_like)
     times = columns.find_by_content(_is_time_of_day)
     # An exported index column has no name.
-    patterns = [*vocabulary.TIMESTAMP_NAMES, *([] if columns.table.names[0] else [""])]
+    patterns = [*known_names.TIMESTAMP_NAMES, *([] if columns.table.names[0] else [""])]
     matches = ([i for i in columns.find_by_name(name) if i not in times] for name in patterns)
     candidates = next(filter(None, matches), None) or _prefer_starts(columns, dates)
     index = columns.take_single(candidates, "--timestamp-column")
@@ -69,21 +79,31 @@ def take_time_columns(columns: Columns, timestamp: int, options: ImportOptions) 
         time_of_day = _take_time_of_day(columns)
     indexes = [timestamp] if time_of_day is None else [time_of_day, timestamp]
     cells = columns.get_sample(indexes[0])
-    label = options.interval_label or _find_label([columns.table.names[i] for i in indexes])
     if any(strip_period_end(cell) != cell for cell in cells):
-        label = IntervalLabel.START
+        label: IntervalLabel | None = IntervalLabel.START
+    else:
+        label = options.interval_label or _find_label(columns, indexes)
     if time_of_day is not None and cells and all(map(str.isdecimal, cells)):
         return _read_interval_numbers(columns, timestamp, time_of_day, label, options)
     return TimeColumns(timestamp, label or IntervalLabel.START, time_of_day)
 
 
-def _find_label(headers: list[str]) -> IntervalLabel | None:
-    for header in headers:
-        if has_word(header, vocabulary.START_WORDS):
-            return IntervalLabel.START
-        if names_interval_end(header):
-            return IntervalLabel.END
+def _find_label(columns: Columns, indexes: list[int]) -> IntervalLabel | None:
+    for index in indexes:
+        if label := _get_known_label(header := columns.table.names[index]):
+            return label
+        if has_cue(header, Topic.END) and not find_time_name(header):
+            raise InputError(
+                f"{columns.table.display_name}: the times of column {header!r} may label the "
+                f"interval's end; {LABEL_ADVICE}"
+            )
     return None
+
+
+def _get_known_label(header: str) -> IntervalLabel | None:
+    # A zone that follows in brackets is checked on its own.
+    name = find_time_name(header) or find_time_name(re.sub(r"\([A-Z]{3,4}\)$", "", header))
+    return name.label if name else None
 
 
 def _is_time_of_day(cell: str) -> bool:
@@ -93,9 +113,10 @@ def _is_time_of_day(cell: str) -> bool:
 
 def _prefer_starts(columns: Columns, candidates: list[int]) -> list[int]:
     """Return the `candidates` that are named as starts, or else those not named as ends."""
+    labels = {index: _get_known_label(columns.names[index]) for index in candidates}
     return (
-        [i for i in candidates if has_word(columns.names[i], vocabulary.START_WORDS)]
-        or [i for i in candidates if not names_interval_end(columns.names[i])]
+        [index for index in candidates if labels[index] == IntervalLabel.START]
+        or [index for index in candidates if labels[index] is None]
         or candidates
     )
 
@@ -104,8 +125,7 @@ def _take_time_of_day(columns: Columns) -> int | None:
     numbered = [
         index
         for index in columns.find_by_content(str.isdecimal)
-        if has_word(columns.names[index], vocabulary.TIME_WORDS)
-        and not has_word(columns.names[index], vocabulary.LOAD_WORDS, "[km]?wh?|length|minutes")
+        if matches_name(re.sub(r"\(.*\)", "", columns.names[index]), known_names.INTERVAL_NAME)
     ]
     candidates = columns.find_by_content(_is_time_of_day) or numbered
     return columns.take_single(_prefer_starts(columns, candidates), "--time-column")
@@ -126,7 +146,7 @@ def _read_interval_numbers(
         return TimeColumns(timestamp, label or IntervalLabel.START, index)
     count = max(numbers) + (min(numbers) == 0)
     seconds = (options.interval_minutes or 0) * 60 or _INTERVALS_BY_COUNT.get(count)
-    if not seconds and count < 24 and has_word(name, vocabulary.HOUR_WORDS):
+    if not seconds and count < 24 and matches_name(name, known_names.HOUR_NAME):
         seconds = 3600
     if not seconds:
         raise InputError(
@@ -147,7 +167,8 @@ def _read_time_headers(
     columns: Columns, timestamp: int, options: ImportOptions
 ) -> TimeColumns | None:
     """Recognize one row per day, with headers such as "00:30" or "00:00-00:30"."""
-    names = {index: strip_unit_suffix(name) for index, name in columns.names.items()}
+    splits = {index: _split_time_header(name) for index, name in columns.names.items()}
+    names = {index: name for index, (name, _) in splits.items()}
     times = {index: parse_time_of_day(strip_period_end(name)) for index, name in names.items()}
     offsets = {index: time for index, time in times.items() if time is not None}
     if len(offsets) < 2:
@@ -157,7 +178,14 @@ def _read_time_headers(
         label = options.interval_label or _infer_label(columns, list(offsets.values()))
     if label == IntervalLabel.END and DAY_SECONDS not in offsets.values():
         offsets = {index: offset or DAY_SECONDS for index, offset in offsets.items()}
-    return TimeColumns(timestamp, label, offsets=offsets)
+    text = " ".join(dict.fromkeys(splits[index][1] for index in offsets)).strip()
+    return TimeColumns(timestamp, label, offsets=offsets, column_text=text)
+
+
+def _split_time_header(header: str) -> tuple[str, str]:
+    """Return "00:30" and "(kWh)" for "00:30 (kWh)"."""
+    match = re.fullmatch(r"(?i)(.*\d(?:\s*[ap]\.?m\.?)?)(\s*[(\[].*|[\s_][^\d]*)?", header)
+    return (match[1], (match[2] or "").strip("_ ")) if match else (header, "")
 
 
 def _read_numbered_headers(
@@ -175,8 +203,8 @@ def _read_numbered_headers(
         times = [number // 100 * 3600 + number % 100 * 60 for number in ordered]
         if not (_is_sequence(ordered, 1) or _is_sequence(times, seconds)):
             continue
-        interval_words = f"{vocabulary.TIME_WORDS}|{vocabulary.LOAD_WORDS}|[hpqtiv]|[km]?wh?"
-        if not all(re.fullmatch(interval_words, word) for word in vocabulary.split_words(family)):
+        text = re.sub(rf"(?i)^({known_names.INTERVAL_NAME}|[hpqtiv])(?![a-z])", "", family)
+        if (text := text.strip("_ ")) and not find_quantity(text):
             raise columns.build_choice_error(
                 list(numbers), "--meter-columns if they are meters, or name them H1, H2 and so on"
             )
@@ -185,7 +213,9 @@ def _read_numbered_headers(
         first = int(label == IntervalLabel.END)
         offsets = {i: (first + ordered.index(number)) * seconds for i, number in numbers.items()}
         is_numbered = _is_sequence(ordered, 1)
-        return TimeColumns(timestamp, label, offsets=offsets, has_numbered_columns=is_numbered)
+        return TimeColumns(
+            timestamp, label, offsets=offsets, has_numbered_columns=is_numbered, column_text=text
+        )
     return None
 
 

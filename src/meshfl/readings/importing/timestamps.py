@@ -31,6 +31,8 @@ _PERIOD_PATTERN = re.compile(
     rf"(?:\s*\(?({_ZONE})\)?|.*)",
     re.IGNORECASE,
 )
+# A word after the time, such as EST or (Europe/Rome), that the patterns above cannot apply.
+_ZONE_NAME = re.compile(r"(?i)(?<=[\dm.]) +\(?(?!([ap]m|utc|gmt|uhr)\b)[a-z][a-z/_ ]+\)?$")
 _YEAR_LAST_PATTERN = re.compile(r"(\d{1,2})([/.-])\s*(\d{1,2})\2\s*(\d{4}|\d\d)(?!\d)")
 _IGNORED_WORDS = re.compile(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*[\s,.]*|(?<=\d)(st|nd|rd|th)")
 _DATE_FORMATS = ("%Y %m %d", "%d %b %Y", "%d %b %y", "%b %d %Y", "%Y %b %d")
@@ -96,6 +98,8 @@ class TimestampParser:
         self._parse_cached = lru_cache(1 << 18)(self._parse_text)
         # The first timestamp at 24:00, which suggests that timestamps label interval ends.
         self.end_of_day_example: str | None = None
+        # The first timestamp that names its zone, and is nevertheless parsed as local.
+        self.zone_name_example: str | None = None
 
     def parse_column(self, column: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.int8]]:
         """Return each cell's seconds, or NO_TIMESTAMP, and the Clock that they refer to."""
@@ -141,6 +145,8 @@ class TimestampParser:
         if time == DAY_SECONDS and match["time"].startswith("24"):
             self.end_of_day_example = self.end_of_day_example or text
         if not (match["utc"] or match["offset"]):
+            if _ZONE_NAME.search(text):
+                self.zone_name_example = self.zone_name_example or text
             return date + time, Clock.LOCAL_REPEATED if match["occurrence"] == "b" else Clock.LOCAL
         offset = parse_offset(match["offset"] or "+0")
         if abs(offset) > 14 * 3600:
@@ -192,7 +198,7 @@ def _are_hyphenated_periods(column: pa.Array) -> bool:
 
 
 def _match_timestamp(text: str) -> re.Match[str] | None:
-    start = strip_period_end(text.replace("\u2212", "-")).lower()[:80]
+    start = strip_period_end(_ZONE_NAME.sub("", text).replace("\u2212", "-")).lower()[:80]
     return _TIMESTAMP_PATTERN.fullmatch(_expand_compact_form(start))
 
 
