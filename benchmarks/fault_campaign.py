@@ -48,6 +48,7 @@ def get_case_options(arguments):
         "on_radio": arguments.radio,
         "aggregation_mode": arguments.aggregation_mode,
         "partial_drift_share": arguments.partial_drift,
+        "late_signature_share": arguments.late_signatures,
     }
 
 
@@ -156,6 +157,12 @@ def main():
         type=float,
         default=0.0,
         help="put this share of the signatures between two groups; use --min-devices above 512",
+    )
+    parser.add_argument(
+        "--late-signatures",
+        type=float,
+        default=0.0,
+        help="give this share of the devices their signature only in a random epoch",
     )
     parser.add_argument("--seed", type=int, help="run and describe only this seed")
     parser.add_argument("--history", type=Path, help="with --seed: write the history here")

@@ -22,8 +22,9 @@ validation as witnesses. Members that answer in time now report their slow disks
 
 **Cost.** Such a cluster slows the rounds of all others.
 
-**Still open.** Frozen clusters raise no timeout. An independent test of clients' requests found that they too need their majority, for a
-rollback or a restarted member. No fix was tried. `test_a_frozen_cluster_on_slow_disks_commits_a_rollback` is an expected failure.
+**Frozen clusters** at first raised no timeout. An independent test of clients' requests found that they too need their majority, for a
+rollback or a restarted member. That exception is deleted, so their slow disks now slow the other clusters too
+(`test_a_frozen_cluster_on_slow_disks_commits_a_rollback`).
 
 **Test.** Seed 3722 in `tests/simulator/failed_seeds.txt`, and `test_rounds_wait_for_slow_disks_that_a_cluster_needs` with
 the two tests after it in `tests/simulator/test_disk_faults.py`.

@@ -1,6 +1,6 @@
 # A freeze keeps new sensors out of their own cluster
 
-**Open.** Found by an independent test of freezes: `freeze_sends_new_sensors_to_wrong_cluster`.
+**Found by** an independent test of freezes: `freeze_sends_new_sensors_to_wrong_cluster`.
 
 **Symptom.** Six of 16 new sensors stayed in a cluster of another kind for the whole freeze of their own.
 
@@ -11,4 +11,6 @@ clustering then found that a whole cluster of such members dissolved when it ret
 
 **Failed attempt.** Keeping that state only while the nearest cluster is carried left all six misplaced, presumably since a repartition gives their new clusters landmarks near them.
 
-**Test.** `test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits` in `tests/simulator/test_drifting_clusters.py` is an expected failure.
+**Fix.** With [locked clusters](locked-clusters.md), a sensor whose readings lack two days of the week is a learner of the nearest cluster.
+
+**Test.** `test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits` in `tests/simulator/test_drifting_clusters.py`.

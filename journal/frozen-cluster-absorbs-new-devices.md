@@ -7,14 +7,16 @@ the majority of a cluster that was cut off, and took its chain.
 
 **Cause.** Only a device that had started without a signature was tested for its fit. Any other was an established member at once.
 
-**Fix.** An uncounted device that joins a frozen cluster is treated like one with its first signature: it leaves if it is an outlier.
+**First fix.** An uncounted device that joins a frozen cluster is treated like one with its first signature: it leaves if it is an outlier.
 
-**Still open** for an absent cluster, also if the new sensors have no history yet. Testing the fit after the join is too late, because the joiners have
+**It failed** for an absent cluster, also if the new sensors had no history yet. Testing the fit after the join is too late, because the joiners have
 given it a majority by then. Keeping outliers out was tried and undone: an independent test of clustering found that a new district of the same kind
 then formed its own cluster, whose identifier won the merge and ended the older chain.
 
 **Cost.** An outlier spends one epoch in the frozen cluster. A new device of that cluster's kind leaves too if the kind has drifted
 beyond the frozen landmarks' outlier radius, and another kind within that radius stays until the resume.
 
-**Test.** `test_a_carried_cluster_gets_only_the_new_members_that_fit_it` in `tests/simulator/test_drifting_clusters.py`. Its cases without a
-freeze, and `test_sensors_without_history_take_no_absent_chain`, are expected failures.
+**Fix.** [Locked clusters](locked-clusters.md) replaced that rule: new devices are learners, which give no cluster a majority.
+
+**Tests.** `test_a_locked_cluster_gets_only_the_new_members_that_fit_it` and `test_sensors_without_history_take_no_absent_chain` in
+`tests/simulator/test_drifting_clusters.py`.

@@ -1,4 +1,4 @@
-# After `recover`, a frozen cluster excludes its lost members that have drifted (open)
+# After `recover`, a frozen cluster excludes its lost members that have drifted
 
 **Found by** an independent test of freezes: `recover_excludes_lost_members_of_frozen_cluster`.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The first epoch labels only its roster. Other devices join as new ones, and a frozen cluster keeps no new outlier.
 
-**Fix.** None was tried. A label means that the cluster counts the device, so the former cluster of an uncounted device needs a
-change of the protocol and of the stored epoch.
+**Fix.** The member table keeps the former cluster of each lost device, under a label that counts it nowhere. It returns
+there as a member; see [locked clusters](locked-clusters.md).
 
-**Test.** `tests/admin/test_recovered_membership.py`, a strict `xfail`.
+**Test.** `tests/admin/test_recovered_membership.py`.

@@ -15,7 +15,7 @@ a carried cluster. A cluster that resumes is surveyed in the first wave in which
 **Cost.** A member whose load changes stays in a frozen cluster. A repartition waits one epoch if a cluster becomes carried during
 its survey. Moves wait one epoch after a partition. With 3 outliers in the fleet, a cluster that resumes causes one survey.
 
-**Tests.** `test_a_carried_cluster_keeps_members_that_are_nearer_to_new_landmarks` and
+**Tests.** `test_a_locked_cluster_keeps_members_that_are_nearer_to_new_landmarks` and
 `test_a_resumed_cluster_with_stale_landmarks_keeps_its_members` in `tests/simulator/test_drifting_clusters.py`.
 
 ## After the resume

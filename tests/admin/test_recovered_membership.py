@@ -6,17 +6,15 @@ from pyroaring import BitMap
 from meshfl.admin.recovery import _restrict_member_table
 from meshfl.clustering.assignment import assign_cluster
 from meshfl.clustering.partition import decode_partition, plan_partition
+from meshfl.membership.member_counts import Attendance, MemberCounter
+from meshfl.membership.member_entries import plan_members
 from meshfl.membership.membership import Membership
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from tests.clustering.point_clouds import draw_groups, summarize_fleet
 
-EXPECTED_FAILURE = pytest.mark.xfail(
-    strict=True, reason="journal/recover-excludes-lost-members-of-frozen-cluster.md"
-)
 
-
-@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("is_lost", [False, True])
 def test_a_frozen_cluster_keeps_a_drifted_member(is_lost):
     partition = plan_partition(summarize_fleet(draw_groups(100, 100)), None)
     cluster_ids, [signature] = decode_partition(partition).cluster_ids, draw_groups(0, 0, 1)
@@ -35,8 +33,12 @@ def test_a_frozen_cluster_keeps_a_drifted_member(is_lost):
     membership.set_signature(signature)
     membership.apply_rule(epoch)
     assert membership.cluster_id == frozen_id
-    # The next epoch counts the device.
-    table = bytes([frozen_index]) + table[1:]
+    answered_counts = {index: entry.member_count for index, entry in enumerate(entries)}
+    joiners = {frozen_index: BitMap([0])} if is_lost else {}
+    attendance = Attendance(BitMap(range(200)), roster, answered_counts, {}, joiners, {})
+    entries, table = plan_members(epoch, attendance, MemberCounter(), policy)
     epoch = build_epoch(6, range(200), partition, entries, policy=policy, member_table=table)
     membership.apply_rule(epoch)
+    assert membership.get_recorded_cluster(epoch) == frozen_id
+    assert entries[frozen_index].max_member_count == 100
     assert membership.choose_target(epoch) is None

@@ -103,10 +103,12 @@ def test_a_renamed_cluster_stays_stale(stale_partition):
 
 
 def test_the_removal_of_another_cluster_moves_no_member_of_a_stale_one(stale_partition):
-    entries = tuple(ClusterEntry(Version(name), 5) for name in get_counts(stale_partition))
-    membership = Membership(0, "c2", build_epoch(5, range(420), stale_partition, entries))
+    names = get_counts(stale_partition)
+    entries = tuple(ClusterEntry(Version(name), 5, answered_count=5) for name in names)
+    head = build_epoch(5, range(420), stale_partition, entries)
+    membership = Membership(0, "c2", head)
     membership.set_signature(draw_groups(1)[0])
     partition = keep_clusters(stale_partition, [0, 1, 2])
     rule = decode_partition(partition)
     assert rule.stale_ids == {"c2"}
-    assert rule.cluster_ids[membership.choose_cluster(partition)] == "c2"
+    assert rule.cluster_ids[membership.choose_cluster(head, partition)] == "c2"

@@ -67,7 +67,7 @@ def run_epochs(head, members, silent_sets, has_field_links=False):
         counts = {index: len(group) for index, group in groups.items()}
         roll_calls = {index: group for index, group in groups.items() if mask >> index & 1}
         attendance = Attendance(head.roster, heard, counts, {}, {}, roll_calls)
-        entries, table = plan_members(head, attendance, counter)
+        entries, table = plan_members(head, attendance, counter, head.record.policy)
         head = build_epoch(
             head.number + 1, head.roster, head.partition, entries, head, member_table=table
         )
@@ -117,7 +117,7 @@ def revoke_members(revoked, answering):
     head = build_head([0] * 10 + [1] * 30, build_entry("c0", 10), build_entry("c1", 30))
     heard, counts = BitMap([*answering, *range(10, 40)]), {0: len(answering), 1: 30}
     attendance = Attendance(head.roster - BitMap(revoked), heard, counts, {}, {}, {})
-    return plan_members(head, attendance, MemberCounter())[0][0]
+    return plan_members(head, attendance, MemberCounter(), head.record.policy)[0][0]
 
 
 def test_a_device_that_is_revoked_after_its_answer_is_not_counted():

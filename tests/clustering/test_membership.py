@@ -62,16 +62,16 @@ def test_a_member_stays_counted_through_a_rename_and_partitions_that_carry_it(
 
 def test_a_choice_holds_although_the_signature_changes_before_the_commit(partitions):
     membership = start_member(partitions[0], None)
-    chosen_index = membership.choose_cluster(partitions[1])
+    chosen_index = membership.choose_cluster(build_head(partitions[0]), partitions[1])
     membership.set_signature(compute_signature_pool()[1][0])
-    assert membership.choose_cluster(partitions[2]) != chosen_index
+    assert membership.choose_cluster(build_head(partitions[0]), partitions[2]) != chosen_index
     assert commit_partition(membership, partitions[1])
     assert membership.cluster_index == chosen_index
 
 
 def test_a_choice_that_did_not_reach_the_proposer_does_not_make_a_member(partitions):
     membership = start_member(partitions[0], None)
-    membership.choose_cluster(partitions[1])
+    membership.choose_cluster(build_head(partitions[0]), partitions[1])
     carrying = add_carried_devices(partitions[1], partitions[0], BitMap([0]))
     assert commit_partition(membership, carrying) is None
 

@@ -190,12 +190,7 @@ def test_rounds_stop_waiting_for_a_cluster_whose_slow_disks_fill_up_or_freeze(co
     check_promises(simulation)
 
 
-FROZEN_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/cluster-on-slow-disks.md"
-)
-
-
-@pytest.mark.parametrize("write_seconds", [0, pytest.param(0.5, marks=FROZEN_XFAIL)])
+@pytest.mark.parametrize("write_seconds", [0, 0.5])
 def test_a_frozen_cluster_on_slow_disks_commits_a_rollback(write_seconds):
     with start_simulation(SMALL_NODE_FLEET) as simulation:
         simulation.run_for(4)

@@ -5,10 +5,12 @@ from functools import partial
 import numpy as np
 import pytest
 
-from meshfl.clustering.encoding import encode_signatures
+from meshfl.clustering.encoding import IMBALANCE_INDEX, encode_signatures
 from meshfl.clustering.partition import decode_partition
 from meshfl.membership.drift import DriftMonitor
-from meshfl.protocol.policy import SetFrozen
+from meshfl.protocol.history import Propose
+from meshfl.protocol.policy import SetSettings
+from meshfl.protocol.records import decode_indexes
 from meshfl.simulator.light_fleet import LightFleet
 from tests.clustering.point_clouds import draw_groups, draw_points
 from tests.rounds.support import restart_node
@@ -19,26 +21,14 @@ from tests.support.simulated_fleet import (
     get_cluster_entry,
     get_newest_epoch,
     group_members,
+    set_paused,
     set_running,
     start_simulation,
 )
 
 
-def expect_failure(journal_name):
-    reason = f"journal/{journal_name}.md"
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def get_stale_ids(simulation):
     return decode_partition(get_newest_epoch(simulation).partition).stale_ids
-
-
-def set_paused(simulation, cluster_id, majority, is_frozen, is_paused):
-    if is_frozen:
-        simulation.issue_directive(0, SetFrozen(is_paused, cluster_id))
-    else:
-        set_running(simulation, majority, not is_paused)
-    simulation.run_for(10)
 
 
 @pytest.mark.parametrize("is_frozen", [False, True])
@@ -82,7 +72,7 @@ def test_a_cluster_that_drifts_as_a_whole_keeps_its_identifier(monkeypatch, is_a
 
 @pytest.mark.parametrize("is_anonymous", [False, True])
 @pytest.mark.parametrize("is_frozen", [False, True])
-def test_a_carried_cluster_keeps_members_that_are_nearer_to_new_landmarks(
+def test_a_locked_cluster_keeps_members_that_are_nearer_to_new_landmarks(
     monkeypatch, is_frozen, is_anonymous
 ):
     monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
@@ -137,12 +127,13 @@ def test_a_first_signature_moves_a_device_in_a_frozen_fleet(monkeypatch):
         simulation.run_for(4)
         cluster_id, members = find_smallest_cluster(simulation)
         set_paused(simulation, None, [], is_frozen=True, is_paused=True)
-        # The second signature would select the other cluster.
-        for signature in (final[39], final[0]):
+        # The device stays a learner, so its second signature moves it back.
+        for signature, learners in ((final[39], [39]), (final[0], [])):
             signatures[39] = signature
             report_changes([39])
             simulation.run_for(10)
-            assert group_members(simulation)[cluster_id] == [*members, 39]
+            assert group_members(simulation)[cluster_id] == members + learners
+            assert get_cluster_entry(simulation, cluster_id).member_count == len(members)
     check_promises(simulation)
 
 
@@ -219,11 +210,8 @@ def test_members_move_again_once_a_survey_confirms_stale_landmarks(
 
 
 @pytest.mark.parametrize("is_anonymous", [False, True])
-@pytest.mark.parametrize(
-    "is_frozen",
-    [pytest.param(False, marks=expect_failure("frozen-cluster-absorbs-new-devices")), True],
-)
-def test_a_carried_cluster_gets_only_the_new_members_that_fit_it(
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_locked_cluster_gets_only_the_new_members_that_fit_it(
     monkeypatch, is_frozen, is_anonymous
 ):
     monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
@@ -240,13 +228,14 @@ def test_a_carried_cluster_gets_only_the_new_members_that_fit_it(
         set_running(simulation, range(60, 73), True)
         simulation.run_for(15)
         entry = get_cluster_entry(simulation, cluster_id)
-        assert (entry.member_count, entry.head.model_hash) == (11, model_hash)
+        assert (entry.member_count, entry.head.model_hash) == (10, model_hash)
+        assert list(decode_indexes(entry.learners)) == [60]
+        assert simulation.get_statuses()[60].serving == entry.head
         assert list(range(61, 73)) in group_members(simulation).values()
         assert group_members(simulation)[cluster_id] == [*members[: None if is_frozen else 3], 60]
     check_promises(simulation)
 
 
-@expect_failure("frozen-cluster-absorbs-new-devices")
 def test_sensors_without_history_take_no_absent_chain(monkeypatch):
     signatures = [*draw_groups(16, 14, 14, 14), *[None] * 16]
     report_changes = control_signatures(monkeypatch, signatures)
@@ -264,9 +253,10 @@ def test_sensors_without_history_take_no_absent_chain(monkeypatch):
         report_changes(range(58, 74))
         simulation.run_for(15)
         assert get_cluster_entry(simulation, cluster_id).head.model_hash == model_hash
+        assert list(range(58, 74)) in group_members(simulation).values()
+    check_promises(simulation)
 
 
-@expect_failure("restart-forgets-default-member")
 @pytest.mark.parametrize("restarts_node", [False, True])
 def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypatch, restarts_node):
     final = list(draw_groups(31, 9))
@@ -276,11 +266,11 @@ def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypa
         simulation.run_for(4)
         cluster_id, members = find_smallest_cluster(simulation)
         (frozen_id,) = group_members(simulation).keys() - {cluster_id}
-        set_paused(simulation, frozen_id, [], is_frozen=True, is_paused=True)
-        # This signature makes device 38 an established member of the frozen cluster.
+        # This signature makes device 38 a member, while device 39 stays a learner.
         signatures[38] = final[0]
         report_changes([38])
         simulation.run_for(5)
+        set_paused(simulation, frozen_id, [], is_frozen=True, is_paused=True)
         signatures[:] = final
         if restarts_node:
             restart_node(simulation, 0)
@@ -293,17 +283,19 @@ def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypa
     check_promises(simulation)
 
 
-@expect_failure("freeze-excludes-new-sensors")
 def test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits(monkeypatch):
     final = list(draw_groups(31, 9))
     signatures = [*final[:39], None]
     report_changes = control_signatures(monkeypatch, signatures)
-    [outlier] = encode_signatures(draw_points(1, 1) + 2 * draw_points(1, 2, deviation=0))
+    point = draw_points(1, 1) + 2 * draw_points(1, 2, deviation=0)
+    # The signature of a sensor with two days of readings.
+    point[:, IMBALANCE_INDEX] = 5 / 7
+    [outlier] = encode_signatures(point)
     with start_simulation(LightFleet(40, 1)) as simulation:
         simulation.run_for(4)
         cluster_id, _ = find_smallest_cluster(simulation)
         set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=True)
-        for signature, is_member in ((outlier, False), (final[39], True), (final[0], True)):
+        for signature, is_member in ((outlier, True), (final[39], True), (final[0], False)):
             signatures[39] = signature
             report_changes([39])
             simulation.run_for(5)
@@ -311,10 +303,7 @@ def test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits(monkeypatch
     check_promises(simulation)
 
 
-@pytest.mark.parametrize(
-    "is_late",
-    [False, pytest.param(True, marks=expect_failure("late-readings-dissolve-frozen-cluster"))],
-)
+@pytest.mark.parametrize("is_late", [False, True])
 def test_late_readings_keep_a_frozen_cluster(monkeypatch, is_late):
     signatures = list(draw_groups(31, 9))
     report_changes = control_signatures(monkeypatch, signatures)
@@ -331,3 +320,20 @@ def test_late_readings_keep_a_frozen_cluster(monkeypatch, is_late):
         report_changes([39])
         simulation.run_for(10)
         assert sorted(group_members(simulation)[cluster_id]) == members
+
+
+def test_a_survey_right_after_a_change_of_the_horizon_splits_a_cluster(monkeypatch):
+    signatures = list(draw_groups(40))
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(40, 1)) as simulation:
+        simulation.run_for(4.5)
+        signatures[30:] = draw_groups(0, 10)
+        report_changes(list(range(30, 40)))
+        number = get_newest_epoch(simulation).number
+        simulation.run_until(lambda: get_newest_epoch(simulation).number > number, 2)
+        simulation.issue_directive(0, SetSettings((("horizon", 7),)))
+        simulation.run_for(10)
+        proposals = (e.event for e in simulation.entries if isinstance(e.event, Propose))
+        assert all(head.member_count for proposal in proposals for head in proposal.heads)
+        assert sorted(map(len, group_members(simulation).values())) == [10, 30]
+    check_promises(simulation)

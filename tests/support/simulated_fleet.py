@@ -5,6 +5,7 @@ from collections import defaultdict
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.actions import SetCuts, SetDeviceRunning
 from meshfl.protocol.history import Decide
+from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightWorkload, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -62,6 +63,15 @@ def find_smallest_cluster(simulation):
 def set_running(simulation, indexes, is_running):
     for index, node in zip(indexes, simulation.plan.placement.get_nodes(indexes), strict=True):
         simulation.apply_action(SetDeviceRunning(int(node), index, is_running))
+
+
+def set_paused(simulation, cluster_id, majority, is_frozen, is_paused):
+    """Lock or unlock `cluster_id`, by a freeze or by stopping the devices of its `majority`."""
+    if is_frozen:
+        simulation.issue_directive(0, SetFrozen(is_paused, cluster_id))
+    else:
+        set_running(simulation, majority, not is_paused)
+    simulation.run_for(10)
 
 
 def cut_off_nodes(simulation, side):

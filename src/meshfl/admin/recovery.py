@@ -56,7 +56,7 @@ from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.errors import InputError
-from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
+from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy, Rollback
 from meshfl.protocol.records import (
     ClusterEntry,
@@ -316,5 +316,11 @@ def build_first_epoch(
 
 def _restrict_member_table(table: bytes, roster: BitMap) -> bytes:
     """Keep the known labels of `roster`. Any other device is counted once it asks to join."""
-    labels = enumerate(table.ljust(roster.max() + 1, bytes([UNKNOWN])))
-    return bytes(label if i in roster and label != UNKNOWN else UNCOUNTED for i, label in labels)
+
+    def restrict_label(index: int, label: int) -> int:
+        if label >= UNCOUNTED:
+            return UNCOUNTED
+        return label % FORMER_MEMBER_OFFSET + (0 if index in roster else FORMER_MEMBER_OFFSET)
+
+    labels = table.ljust(roster.max() + 1, bytes([UNKNOWN]))
+    return bytes(map(restrict_label, range(len(labels)), labels))

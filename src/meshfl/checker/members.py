@@ -61,11 +61,12 @@ def recount_members(
         elif not members and parent.epoch > 1:
             # The events that caused a surplus are not in the history.
             surplus = len(roster)
+        learners = list_learners(parent)
         former_members, members = members, {}
         for head in parent.heads:
             number = get_cluster_number(head.cluster_id)
             absent = (former_members.get(number, BitMap()) | expand_ranges(head.joiners)) - reported
-            members[number] = (absent | current[head.cluster_id]) & roster
+            members[number] = (absent | current[head.cluster_id]) & roster - learners
         joining = _list_joiners(record) - _list_joiners(parent)
         surplus += len(unlabeled & joining | (unlabeled - expand_ranges(record.roster)))
         if record.parent_hash != parent.epoch_hash:
@@ -80,9 +81,9 @@ def recount_members(
             surplus += len(unlabeled - (reported & decode_indexes(record.unlabeled)))
         recounts = []
         for head in (head for head in record.heads if head.cluster_id in current):
-            possible = members[get_cluster_number(head.cluster_id)] | (roster - known)
+            possible = members[get_cluster_number(head.cluster_id)] | (roster - known - learners)
             silent_count = len(unlabeled - voters - possible)
-            present = current[head.cluster_id] & voters
+            present = current[head.cluster_id] & voters - learners
             unlabeled_count = decode_indexes(record.unlabeled).difference_cardinality(possible)
             recounts.append(
                 ClusterRecount(head, present, len(possible), surplus, silent_count, unlabeled_count)
@@ -93,6 +94,10 @@ def recount_members(
 def _count_devices(record: Propose) -> int:
     """A joiner counts twice."""
     return len(expand_ranges(record.roster)) + len(_list_joiners(record))
+
+
+def list_learners(record: Propose) -> BitMap:
+    return BitMap().union(*(decode_indexes(head.learners) for head in record.heads))
 
 
 def _list_joiners(record: Propose) -> BitMap:

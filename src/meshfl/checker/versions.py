@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence
+from meshfl.checker.members import list_learners
 from meshfl.checker.verdict import Findings
 from meshfl.protocol.history import Entry, HeadSummary, Propose, Save, Serve
 
@@ -99,7 +100,9 @@ def check_witnesses(evidence: Evidence, log: EpochLog, findings: Findings) -> No
     """Recount each saved version's witnesses from their own Persist and Commit events."""
     memberships: dict[str | None, list[tuple[int, BitMap]]] = defaultdict(list)
     for commit, devices in evidence.commits.devices.items():
-        memberships[commit.cluster_id].append((commit.epoch, devices))
+        record = log.records.get(commit.epoch)
+        members = devices - list_learners(record) if record else devices
+        memberships[commit.cluster_id].append((commit.epoch, members))
     for save in evidence.saves.devices:
         indexes = [evidence.device_indexes.get(device_id, ()) for device_id in set(save.witnesses)]
         named = BitMap(chain.from_iterable(indexes))

@@ -111,6 +111,8 @@ class ClusterInfo(Struct, frozen=True):
     rollback: RollbackInfo | None = None
     # The newest rounds in a row whose solution was not finite, raised or validated too badly.
     failed_round_count: int = 0
+    # The part of `member_count` that serves the head, but does not count toward the majority.
+    learner_count: int = 0
 
 
 class ProblemDevice(Struct, frozen=True):

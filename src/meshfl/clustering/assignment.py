@@ -11,6 +11,7 @@ import numpy as np
 from meshfl.clustering import parameters
 from meshfl.clustering.encoding import (
     DIMENSION,
+    IMBALANCE_INDEX,
     RESOLUTION,
     Floats,
     check_signature,
@@ -44,6 +45,18 @@ def assign_cluster(
         if current_distance <= ratio * distance + parameters.MOVE_MARGIN * RESOLUTION**2:
             cluster_id = current
     return cluster_id, distance > rule.squared_radii.item(nearest)
+
+
+def fits_nearest_landmark(partition: bytes, signature: bytes) -> bool:
+    """Return whether `signature` is no outlier, or lacks too many days of the week to tell.
+
+    With two days of readings, a third of a cluster's own kind are outliers; with seven, none.
+    """
+    rule, [point] = decode_partition(partition), decode_signatures([signature])
+    landmark_imbalance = rule.weights[IMBALANCE_INDEX, rule.score_landmarks(point).argmin()] / -2
+    excess_imbalance = (point[IMBALANCE_INDEX] - landmark_imbalance) / RESOLUTION
+    is_incomplete = bool(excess_imbalance > parameters.MAX_EXCESS_IMBALANCE)
+    return is_incomplete or not assign_cluster(partition, signature, None)[1]
 
 
 def exclude_clusters(rule: Partition, scores: Floats, excluded_ids: Collection[str]) -> None:

@@ -1,6 +1,6 @@
 """Repartitions without losing the clusters and members that the survey did not hear.
 
-An absent cluster keeps its identifier, landmarks and member count, and the others are partitioned
+A locked cluster keeps its identifier, landmarks and member count, and the others are partitioned
 without it. It is marked as stale until a survey includes it. The silent members of any other
 cluster are counted under its identifier, which they hold until they return, or if that ends, in the
 cluster that succeeds it.
@@ -24,30 +24,30 @@ from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 
 def plan_repartition(
-    summary: bytes, previous: bytes, silent_counts: Sequence[int], absent: Collection[int]
+    summary: bytes, previous: bytes, silent_counts: Sequence[int], locked: Collection[int]
 ) -> bytes | None:
     """Return the partition that replaces `previous`, or None if that stays.
 
-    `silent_counts` holds, by cluster index, the members to carry over: all members of the `absent`
+    `silent_counts` holds, by cluster index, the members to carry over: all members of the `locked`
     clusters, and of the others those that are not in `summary`. It has no member of the former.
     """
     old = decode_record(previous)
-    present = [index for index in range(len(old.cluster_numbers)) if index not in absent]
+    present = [index for index in range(len(old.cluster_numbers)) if index not in locked]
     if not present:
         return None
     planned = plan_partition(summary, msgpack.encode(_select_clusters(old, present)))
     if planned is None:
-        return _confirm_landmarks(old, absent)
+        return _confirm_landmarks(old, locked)
     new = decode_record(planned)
     member_counts = list(new.member_counts)
     successors = list_successors(previous, planned)
     for index in present:
         member_counts[successors[index]] += silent_counts[index]
-    kept = _select_clusters(old, sorted(absent))
+    kept = _select_clusters(old, sorted(locked))
     combined = structs.replace(
         new,
         cluster_numbers=new.cluster_numbers + kept.cluster_numbers,
-        member_counts=(*member_counts, *(silent_counts[index] for index in sorted(absent))),
+        member_counts=(*member_counts, *(silent_counts[index] for index in sorted(locked))),
         landmarks=new.landmarks + kept.landmarks,
         labels=new.labels + bytes(label + len(member_counts) for label in kept.labels),
         radii=new.radii + kept.radii,
@@ -57,19 +57,19 @@ def plan_repartition(
         len(combined.cluster_numbers) > MAX_CLUSTER_COUNT
         or len(combined.labels) > MAX_LANDMARK_COUNT
     )
-    return _confirm_landmarks(old, absent) if is_too_large else msgpack.encode(combined)
+    return _confirm_landmarks(old, locked) if is_too_large else msgpack.encode(combined)
 
 
-def _confirm_landmarks(old: PartitionRecord, absent: Collection[int]) -> bytes | None:
-    """Return `old` with no stale cluster outside `absent`, or None if it has none there."""
-    stale_numbers = _select_clusters(old, sorted(absent)).stale_numbers
+def _confirm_landmarks(old: PartitionRecord, locked: Collection[int]) -> bytes | None:
+    """Return `old` with no stale cluster outside `locked`, or None if it has none there."""
+    stale_numbers = _select_clusters(old, sorted(locked)).stale_numbers
     if stale_numbers == old.stale_numbers:
         return None
     return msgpack.encode(structs.replace(old, carried=(), stale_numbers=stale_numbers))
 
 
 def list_successors(
-    previous: bytes, partition: bytes, carried_ids: Collection[str] = ()
+    previous: bytes, partition: bytes, locked_ids: Collection[str] = ()
 ) -> list[int]:
     """Return, for each cluster of `previous`, the index of the one that gets its silent members."""
     if not previous:
@@ -78,7 +78,7 @@ def list_successors(
     return [
         numbers.index(number)
         if number in numbers
-        else _find_successor(old, index, partition, carried_ids)
+        else _find_successor(old, index, partition, locked_ids)
         for index, number in enumerate(old.cluster_numbers)
     ]
 

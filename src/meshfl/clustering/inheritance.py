@@ -19,12 +19,12 @@ def correct_identifiers(
     planned: bytes,
     previous: bytes,
     move_counts: Mapping[Move, int],
-    carried_indexes: Container[int],
+    locked_indexes: Container[int],
 ) -> bytes | None:
     """Return `planned` with other identifiers, or None if it has the right ones.
 
     An inherited identifier is right if no former cluster supplies more members than its own, or if
-    that is one of the `carried_indexes` of `previous`.
+    that is one of the `locked_indexes` of `previous`.
     """
     old, new = decode_record(previous), decode_record(planned)
     columns = range(len(new.cluster_numbers))
@@ -37,7 +37,7 @@ def correct_identifiers(
     for row, number in enumerate(old.cluster_numbers):
         if number in new.cluster_numbers:
             column = new.cluster_numbers.index(number)
-            if row in carried_indexes or overlaps[row, column] == overlaps[:, column].max():
+            if row in locked_indexes or overlaps[row, column] == overlaps[:, column].max():
                 numbers[column], remaining[row] = number, 0
     numbers = inherit_numbers(remaining, old.cluster_numbers) | numbers
     unused_numbers = count(old.next_number)

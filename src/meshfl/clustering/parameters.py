@@ -91,7 +91,7 @@ SMALL_FLEET_DEVICES = 100
 # A history is incomplete if its imbalance exceeds the fleet's median by more. Beside histories of
 # several weeks, it then lacks two days of the week.
 MAX_EXCESS_IMBALANCE = 0.25
-# Leaves room, under the protocol's limit of 64, for absent clusters that are carried over.
+# Leaves room, under the protocol's limit of 64, for the locked clusters that a survey omits.
 MAX_CLUSTER_COUNT = 40
 
 # Change over time

@@ -23,7 +23,7 @@ from meshfl.clustering.summary import decode_summary
 __all__ = ["CutCertificate", "Partition", "decode_partition", "plan_partition", "rename_clusters"]
 
 PARTITION_FORMAT_VERSION = 2
-# One landmark per supernode of a survey, and as many for the absent clusters that are carried over.
+# One landmark per supernode of a survey, and as many for the locked clusters that it omits.
 MAX_LANDMARK_COUNT = 2 * parameters.MAX_SUPERNODES
 
 FIRST_PREFIX = "c"
@@ -46,7 +46,7 @@ class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     nonce: int = 0
     # Identifiers of earlier partitions, each with the unlabeled devices that have not chosen since.
     carried: tuple[tuple[bytes, bytes], ...] = ()
-    # The clusters that a repartition carried over, and that no survey has included since.
+    # The clusters that were locked in a repartition, and that no survey has included since.
     stale_numbers: tuple[int, ...] = ()
     # The newest epoch when the certificates' counts were estimated; None up to release 0.4.
     estimate_epoch: int | None = None

@@ -23,7 +23,8 @@ durable cluster, and only from `version_floor` on. So the served number never fa
 and boots. A confirmation raises the floor to the fresh record's number, unless a voucher lists that
 record's parent: then no boot has been confirmed since the seal, whose bound on the served versions
 still holds. A voucher alone does not prove that, since another boot of the sealed disk may have
-run while the holder was cut off.
+run while the holder was cut off. A learner's floor is in the record: its cluster may be unable to
+commit a newer version, and within one cluster a fresh record's head is the highest version.
 
 Membership is an input. After a commit or a marker, the caller reports the cluster that counts the
 device with `assign_cluster`, before it starts a write. It may omit a call that repeats a confirmed
@@ -141,6 +142,8 @@ class ReplicaCore(Acceptor):
         else:
             return NOTHING
         self.cluster_id, self.version_floor = cluster_id, self.head.number
+        if cluster_id and (label := self.head.get_learner_label(self.index)) is not None:
+            self.version_floor = self.head.record.clusters[label].learner_floor
         self._apply_seal()
         self.is_durable, self._submitted = False, None
         return WRITE

@@ -10,7 +10,7 @@ from meshfl.consensus.quorum import decode_vote_set
 from meshfl.device.collect_retry import MAX_RETRY_COUNT
 from meshfl.membership.choices import apply_choices, is_choice_anonymous, merge_choices
 from meshfl.membership.partition_ids import compute_partition_id
-from meshfl.membership.planner import list_carried_clusters
+from meshfl.membership.planner import list_locked_clusters
 from meshfl.membership.table_updates import FIELD_ROLL_CALL_COUNT
 from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.membership.wire.reports import ChoiceAnswer
@@ -45,7 +45,7 @@ class ChoiceDriver:
         self._head = runner.get_head()
         self._record = record
         self._partition = partition
-        self._carried_indexes = list_carried_clusters(self._head, record)
+        self._locked_indexes = list_locked_clusters(self._head, record)
         self._surveyed = surveyed & record.roster
         self._on_finished = on_finished
         self._on_restart = on_restart
@@ -68,7 +68,7 @@ class ChoiceDriver:
         if not (self._may_correct and (moves := self._choices.move_counts)):
             return None
         return correct_identifiers(
-            self._partition, self._head.partition, moves, self._carried_indexes
+            self._partition, self._head.partition, moves, self._locked_indexes
         )
 
     def _handle_answer(self, answer: Answer) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from meshfl.consensus.majority import count_required_members, lacks_majority
+from meshfl.membership.locks import Lock, get_lock
 from meshfl.protocol.health import (
     STATES,
     Cause,
@@ -24,9 +25,9 @@ from meshfl.protocol.status import describe_freeze
 
 def describe_cluster_pause(epoch: Epoch, cluster_id: str, stall_reason: str | None) -> str | None:
     """Return why the members of `cluster_id` do not train under `epoch`, or None."""
-    if epoch.record.policy.is_cluster_frozen(cluster_id):
-        return describe_freeze(cluster_id)
     entry = epoch.record.clusters[epoch.cluster_indexes[cluster_id]]
+    if get_lock(entry, epoch.record.policy) is Lock.FROZEN:
+        return describe_freeze(cluster_id)
     if lacks_majority(entry):
         required_count = count_required_members(entry.majority_base_count)
         return (
@@ -51,8 +52,8 @@ def resolve_health(
         if proposed.partition != head.partition or cluster_index >= len(head.record.clusters):
             state = "training" if state == "training" else "recovering"
         else:
-            version = proposed.record.clusters[cluster_index].head
-            is_frozen = proposed.record.policy.is_cluster_frozen(version.cluster_id)
+            entry = proposed.record.clusters[cluster_index]
+            version, is_frozen = entry.head, get_lock(entry, proposed.record.policy) is Lock.FROZEN
             stall_reason = stall_reasons.get(cluster_index)
             if describe_cluster_pause(proposed, version.cluster_id, stall_reason):
                 state = "paused"

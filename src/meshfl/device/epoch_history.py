@@ -3,6 +3,7 @@
 import numpy as np
 from pyroaring import AbstractBitMap
 
+from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.table_updates import select_labeled
 from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose
 from meshfl.protocol.member_table import UNKNOWN
@@ -18,7 +19,8 @@ def describe_collect(epoch: Epoch, voters: AbstractBitMap) -> Collect:
 def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) -> Propose:
     record, policy = epoch.record, epoch.record.policy
     pending_ids = {item.cluster_id for item in policy.rollbacks if item.state == "pending"}
-    frozen_ids = pending_ids.union(filter(policy.is_cluster_frozen, epoch.cluster_indexes))
+    frozen = (entry for entry in record.clusters if get_lock(entry, policy) is Lock.FROZEN)
+    frozen_ids = pending_ids.union(entry.head.cluster_id for entry in frozen)
     heads = tuple(
         HeadSummary(
             entry.head.cluster_id,
@@ -30,6 +32,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
             entry.head.model_hash.hex(),
             _list_ranges(decode_indexes(entry.joiners)) if entry.joiners else (),
             entry.max_member_count,
+            entry.learners,
         )
         for entry in record.clusters
     )

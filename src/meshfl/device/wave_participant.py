@@ -158,6 +158,7 @@ class WaveParticipant:
 
     def _route_validation(self, request: Validation) -> list[tuple[int, Validation]]:
         waves, is_member = self._waves, self._waves.own_domains and self._replica.is_confirmed
+        is_member = is_member and not self._membership.is_learner
         own_index = self._membership.cluster_index if is_member else None
         return list(
             route_validation(

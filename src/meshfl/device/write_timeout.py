@@ -42,8 +42,7 @@ def compute_required_timeout(head: Epoch, answer: CollectAnswer) -> float | None
         if index >= len(entries):
             continue
         missing_count = count_required_members(entries[index].member_count) - member_counts[index]
-        is_frozen = head.record.policy.is_cluster_frozen(entries[index].head.cluster_id)
-        if 0 < missing_count <= count and not is_frozen:
+        if 0 < missing_count <= count:
             timeouts.append(milliseconds / 1000)
         member_counts[index] += count
     return max(timeouts, default=None)

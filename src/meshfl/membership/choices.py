@@ -2,11 +2,12 @@
 
 A device answers with its index, which gives it a label in the member table, or anonymously, which
 gives it UNKNOWN. Either way, exactly one cluster counts it. A silent device stays counted in its
-former cluster, which it holds until it returns, or if that ends, in its successor.
+former cluster, which it holds until it returns, or if that ends, in its successor. A learner always
+answers with its index.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
@@ -16,13 +17,14 @@ from meshfl.clustering.partition import decode_partition
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.promises import merge_votes
 from meshfl.consensus.quorum import VoterStatus, decode_vote_set, encode_vote
-from meshfl.membership.carried_clusters import select_carried_ids, select_omitted_ids
+from meshfl.membership.locks import select_closed_ids, select_locked_ids
+from meshfl.membership.member_entries import set_learners
 from meshfl.membership.membership import Membership
 from meshfl.membership.partition_ids import add_carried_devices
 from meshfl.membership.table_updates import repartition_table, select_labeled
 from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.membership.wire.reports import ChoiceAnswer, Move
-from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
 from meshfl.protocol.records import ClusterEntry, Epoch, Version, decode_indexes, encode_indexes
 from meshfl.protocol.votes import Votes
 
@@ -45,17 +47,20 @@ def build_choice(
     index = membership.index
     if not membership.is_signature_known or index in decode_indexes(request.excluded):
         return None
-    # No survey follows the epoch of a partition, so this one only removes clusters.
-    is_new_partition = head.record.unsurveyed is not None
-    carried_ids = set(head.cluster_indexes) if is_new_partition else select_omitted_ids(head)
-    cluster_index = membership.choose_cluster(request.partition, carried_ids)
+    cluster_index = membership.choose_cluster(head, request.partition)
+    cluster_id = decode_partition(request.partition).cluster_ids[cluster_index]
+    is_learner = cluster_id != membership.get_recorded_cluster(head) and (
+        membership.signature is None or cluster_id in select_closed_ids(head, request.partition)
+    )
     device = encode_vote(index, VoterStatus.CONFIRMED)
     # The record may not admit a device that is outside the roster.
     is_anonymous = request.is_anonymous and not is_first_wave and index in head.roster
     moves = None
-    if former_id := membership.get_counted_cluster(head):
+    if (former_id := membership.get_counted_cluster(head)) and not membership.is_learner:
         is_unlabeled = is_anonymous and head.get_label(index) == UNKNOWN
         moves = {(head.cluster_indexes[former_id], cluster_index, is_unlabeled): 1}
+    if is_learner:
+        return ChoiceAnswer(Votes(device, 1, learners={cluster_index: device}), None, moves)
     if is_anonymous:
         return ChoiceAnswer(Votes(device, 1), {cluster_index: 1}, moves)
     return ChoiceAnswer(Votes(device, 1, members={cluster_index: device}), None, moves)
@@ -82,11 +87,15 @@ def apply_choices(
     if head.partition:
         carried |= select_labeled(record.member_table, UNKNOWN) - heard
     successors = list_successors(
-        head.partition, partition, select_carried_ids(record.clusters, record.policy)
+        head.partition, partition, select_locked_ids(record.clusters, record.policy)
     )
     cluster_ids = decode_partition(partition).cluster_ids
-    identified = {i: decode_vote_set(votes) for i, votes in (choices.votes.members or {}).items()}
-    table = repartition_table(record.member_table, successors, heard, identified)
+    identified = decode_vote_sets(choices.votes.members)
+    learning = decode_vote_sets(choices.votes.learners)
+    # Two boots of a device may have answered. The later label in `labeled` takes precedence.
+    labeled = {UNCOUNTED: BitMap().union(*learning.values())} | identified
+    table = repartition_table(record.member_table, successors, heard, labeled)
+    unassigned = BitMap(select_labeled(table, UNCOUNTED)) & heard
     former_entries = {entry.head.cluster_id: entry for entry in record.clusters}
     unlabeled_counts: Counter[int] = Counter()
     for (old_index, _, is_unlabeled), move_count in (choices.move_counts or {}).items():
@@ -95,8 +104,11 @@ def apply_choices(
     for index, cluster_id in enumerate(cluster_ids):
         former = former_entries.get(cluster_id, ClusterEntry(Version(cluster_id), 0))
         waiting, carried_count = BitMap(), 0
+        learners = unassigned & learning.get(index, BitMap())
+        unassigned -= learners
         for old_index in (i for i, successor in enumerate(successors) if successor == index):
             waiting |= decode_indexes(record.clusters[old_index].joiners) - heard
+            learners |= decode_indexes(record.clusters[old_index].learners) - heard
             heard_count = unlabeled_counts[old_index]
             carried_count += max(0, _count_unlabeled_members(head, old_index) - heard_count)
         member_count = (
@@ -104,15 +116,16 @@ def apply_choices(
             + (choices.counts or {}).get(index, 0)
             + min(carried_count, len(carried))
         )
-        entries.append(
-            ClusterEntry(
-                former.head,
-                member_count,
-                validation_loss=former.validation_loss,
-                best_hash=former.best_hash,
-                joiners=encode_indexes(waiting),
-            )
+        entry = ClusterEntry(
+            former.head,
+            member_count,
+            validation_loss=former.validation_loss,
+            best_hash=former.best_hash,
+            joiners=encode_indexes(waiting),
+            learners=former.learners,
+            learner_floor=former.learner_floor,
         )
+        entries.append(set_learners(entry, learners, head))
     return replace(
         record,
         partition=add_carried_devices(partition, head.partition, carried),
@@ -120,6 +133,10 @@ def apply_choices(
         unsurveyed=b"",
         member_table=table,
     )
+
+
+def decode_vote_sets(vote_sets: Mapping[int, bytes] | None) -> dict[int, AbstractBitMap]:
+    return {index: decode_vote_set(vote_set) for index, vote_set in (vote_sets or {}).items()}
 
 
 def _count_unlabeled_members(head: Epoch, cluster_index: int) -> int:

@@ -22,7 +22,7 @@ class DriftMonitor:
         self._outlier_floor: int | None = 0
         # The signatures in the last survey.
         self._surveyed_count: int | None = None
-        # The carried clusters, whose signatures that survey omitted.
+        # The locked clusters, whose signatures that survey omitted.
         self.omitted_ids: set[str] = set()
 
     def add_survey(self, survey: Survey, present_count: int, head: Epoch) -> None:

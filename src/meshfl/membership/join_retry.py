@@ -2,7 +2,7 @@
 
 A device serves no version until a record counts it. Behind a failing link, it can miss several
 collect waves in a row. It then sends its request to the root after each commit, whenever that
-reaches it, and the root adds the request to its next record.
+reaches it, and the root's next record lists it as a learner.
 
 A relay forwards each request once per parent, and merges those that arrive during a pause. The
 pause grows by one hop time per message, so n messages span at least n * (n - 1) / 2 hop times.
@@ -36,6 +36,10 @@ def request_missed_round(waves: Waves, state: DurableState) -> None:
     head, cluster_id = state.head, state.cluster_id
     if cluster_id and lacks_majority(head.record.clusters[head.cluster_indexes[cluster_id]]):
         waves.request_round(head.number)
+
+
+def _is_listed(head: Epoch, index: int) -> bool:
+    return index in head.joiner_labels or head.get_learner_label(index) is not None
 
 
 class JoinRelay:
@@ -162,7 +166,7 @@ class RetriedJoins:
     def take_collect_retry(self, head: Epoch, excluded: AbstractBitMap) -> bool:
         """Return whether a new joiner has asked since `select_joiners`; True once per `head`."""
         late = BitMap(self._select_valid_retries(head)) - self._selected - excluded
-        if head.hash == self._repeated_head_hash or all(i in head.joiner_labels for i in late):
+        if head.hash == self._repeated_head_hash or all(_is_listed(head, i) for i in late):
             return False
         self._repeated_head_hash = head.hash
         return True

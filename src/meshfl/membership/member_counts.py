@@ -39,6 +39,8 @@ class Attendance(NamedTuple):
     joiners: Mapping[int, AbstractBitMap]
     # The members among `heard`, for each cluster with a roll call.
     roll_calls: Mapping[int, AbstractBitMap]
+    # The devices that ask to join only as learners.
+    learners: Mapping[int, AbstractBitMap] = {}
 
 
 class MemberCounter:
@@ -61,7 +63,7 @@ class MemberCounter:
 
     def count_members(self, head: Epoch, attendance: Attendance) -> list[int]:
         """Return an upper bound on the members of each cluster of `head`."""
-        devices, heard, answered_counts, leavers, joiners, roll_calls = attendance
+        devices, heard, answered_counts, leavers, joiners, roll_calls, _ = attendance
         roll_call_mask, table = self.get_roll_call_mask(head), head.member_table
         silent, all_listed = BitMap(devices) - heard, BitMap(head.joiner_labels)
         self._follow_head(head)

@@ -1,18 +1,20 @@
-"""Turns the attendance of a collect wave into the next epoch's member table, joiners and counts."""
+"""Turns a collect wave's attendance into the next member table, joiners, learners and counts."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
+from meshfl.membership.locks import admits_members
 from meshfl.membership.member_counts import Attendance, MemberCounter
 from meshfl.membership.table_updates import group_by_label, update_table
-from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, UNCOUNTED, UNKNOWN
+from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Epoch, decode_indexes, encode_indexes
 
 
 def plan_members(
-    head: Epoch, attendance: Attendance, counter: MemberCounter
+    head: Epoch, attendance: Attendance, counter: MemberCounter, policy: Policy
 ) -> tuple[tuple[ClusterEntry, ...], bytes]:
     """Return the cluster entries and the member table of the epoch after `head`."""
     roster, clusters = attendance.devices, range(len(head.record.clusters))
@@ -26,9 +28,8 @@ def plan_members(
         # A labeled device leaves with its label, which may change later than its report.
         leavers[index] = (reported | _get_set(old_groups, index)) - _get_set(groups, index)
     member_counts = counter.count_members(head, attendance._replace(leavers=leavers))
-    # A device is a joiner of one cluster only, until it has voted as a confirmed member.
+    # A device stays a joiner until it has voted as a confirmed member.
     waiting = [(joiners - attendance.heard) & roster for joiners in listed]
-    all_joiners = BitMap().union(*waiting)
     removed = head.roster - roster
     entries = []
     for index, entry in enumerate(head.record.clusters):
@@ -41,8 +42,6 @@ def plan_members(
         remaining_count = answered_count - removed_count - unlabeled_count
         member_count = min(upper_bound, max(known_count, remaining_count, member_counts[index]))
         previous_count = max(entry.member_count, member_count + removed_count)
-        asking = (_get_set(attendance.joiners, index) & roster) - all_joiners
-        all_joiners |= asking
         entries.append(
             replace(
                 entry,
@@ -50,15 +49,66 @@ def plan_members(
                 uncertain_count=0,
                 previous_count=previous_count if previous_count > member_count else 0,
                 answered_count=answered_count,
-                joining_count=len(asking),
-                joiners=encode_indexes(waiting[index] | asking),
+                joiners=encode_indexes(waiting[index]),
             )
         )
-    return tuple(entries), table
+    entries = _admit_joiners(entries, attendance, groups, policy)
+    return _admit_learners(entries, attendance, groups, head), table
+
+
+def _admit_joiners(
+    entries: Sequence[ClusterEntry],
+    attendance: Attendance,
+    groups: Mapping[int, AbstractBitMap],
+    policy: Policy,
+) -> list[ClusterEntry]:
+    """A device is a joiner of one cluster only. `groups` holds the devices with each label."""
+    unlisted, admitting = attendance.devices - _list_joiners(entries), []
+    for index, entry in enumerate(entries):
+        # These may be members that return, so no lock excludes them.
+        returning = _get_set(groups, UNKNOWN) | _get_set(groups, FORMER_MEMBER_OFFSET + index)
+        admitted = _list_requests(attendance, index) & returning
+        if admits_members(entry, policy):
+            admitted |= _get_set(attendance.joiners, index)
+        admitted &= unlisted
+        unlisted -= admitted
+        joiners = encode_indexes(decode_indexes(entry.joiners) | admitted)
+        admitting.append(replace(entry, joining_count=len(admitted), joiners=joiners))
+    return admitting
+
+
+def _admit_learners(
+    entries: Sequence[ClusterEntry],
+    attendance: Attendance,
+    groups: Mapping[int, AbstractBitMap],
+    head: Epoch,
+) -> tuple[ClusterEntry, ...]:
+    """Grant the remaining requests of the devices that no cluster counts as members."""
+    uncounted = (groups[label] for label in groups if FORMER_MEMBER_OFFSET <= label <= UNCOUNTED)
+    unassigned = (BitMap().union(*uncounted) & attendance.devices) - _list_joiners(entries)
+    admitted = []
+    for index in range(len(entries)):
+        admitted.append(unassigned & _list_requests(attendance, index))
+        unassigned -= admitted[index]
+    return tuple(
+        set_learners(entry, unassigned & decode_indexes(entry.learners) | added, head)
+        for entry, added in zip(entries, admitted, strict=True)
+    )
+
+
+def set_learners(entry: ClusterEntry, learners: AbstractBitMap, head: Epoch) -> ClusterEntry:
+    """Return `entry` with `learners`, for the epoch after `head`.
+
+    A device that is UNCOUNTED in `head` has served no version since `meshfl init` or `recover`.
+    """
+    added = learners - decode_indexes(entry.learners)
+    has_mover = any(head.get_label(index) != UNCOUNTED for index in added)
+    floor = head.number if has_mover else entry.learner_floor if learners else 0
+    return replace(entry, learners=encode_indexes(learners), learner_floor=floor)
 
 
 def count_serving_members(epoch: Epoch) -> list[int]:
-    """Return each cluster's member count for clients.
+    """Return each cluster's count of members and learners, for clients.
 
     The devices in `joining_count` serve from this epoch on, although the record's `member_count`
     has a mover in its former cluster until the next.
@@ -70,9 +120,19 @@ def count_serving_members(epoch: Epoch) -> list[int]:
         if entry.joining_count == len(joiners := decode_indexes(entry.joiners)):
             movers |= joiners
     return [
-        entry.max_member_count - len(movers & _get_set(groups, index))
+        entry.max_member_count
+        + len(_get_set(epoch.learners, index))
+        - len(movers & _get_set(groups, index))
         for index, entry in enumerate(entries)
     ]
+
+
+def _list_joiners(entries: Sequence[ClusterEntry]) -> BitMap:
+    return BitMap().union(*(decode_indexes(entry.joiners) for entry in entries))
+
+
+def _list_requests(attendance: Attendance, index: int) -> AbstractBitMap:
+    return _get_set(attendance.joiners, index) | _get_set(attendance.learners, index)
 
 
 def _get_set(sets: Mapping[int, AbstractBitMap], key: int) -> AbstractBitMap:

@@ -7,14 +7,17 @@ boot, or on its disk if it cannot have chosen again since that was written. A de
 counted, or whose signature selects another cluster, asks with its vote in a collect wave. It
 reports leaving its former cluster afterwards and only once. A lost message or an old disk thus
 leaves a count too high, never too low.
+
+A device is a learner until it has a signature and its cluster admits members. Every record names
+its learners, and none counts them as members; see meshfl.membership.locks.
 """
 
 from collections.abc import Collection
 from string import digits
 
-from meshfl.clustering.assignment import assign_cluster
+from meshfl.clustering.assignment import assign_cluster, fits_nearest_landmark
 from meshfl.clustering.partition import decode_partition
-from meshfl.membership.carried_clusters import select_carried_ids, select_omitted_ids
+from meshfl.membership.locks import admits_members, select_closed_ids, select_omitted_ids
 from meshfl.membership.partition_ids import compute_partition_id, list_carried_partitions
 from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
 from meshfl.protocol.records import Epoch, get_cluster_number
@@ -27,7 +30,6 @@ class Membership:
     __slots__ = (
         "_choices",
         "_counted_partition",
-        "_is_default_member",
         "_is_rule_applied",
         "_requested_id",
         "cluster_id",
@@ -37,6 +39,7 @@ class Membership:
         "has_asked",
         "index",
         "is_counted",
+        "is_learner",
         "is_outlier",
         "is_refreshed",
         "is_settled",
@@ -55,6 +58,7 @@ class Membership:
         # Provisional unless `is_counted`.
         self.cluster_id = cluster_id
         self.is_counted = cluster_id is not None
+        self.is_learner = head.get_learner_label(index) is not None
         # The cluster that the signature last selected.
         self.own_cluster_id: str | None = None
         self.cluster_index = 0
@@ -65,8 +69,6 @@ class Membership:
         # The device has nothing to request or to report, until its signature or partition changes.
         self.is_settled = False
         self._is_rule_applied = False
-        # The device had no signature or is new to a frozen cluster, and its fit is yet unconfirmed.
-        self._is_default_member = False
         self._counted_partition = head.partition
         # The identifiers of planned partitions with the chosen cluster indexes, the newest last.
         self._choices: tuple[tuple[bytes, int], ...] = ()
@@ -76,7 +78,6 @@ class Membership:
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
         self.signature, self.is_signature_known = signature, True
-        self._is_default_member |= signature is None and self.own_cluster_id is None
         self.is_settled = self._is_rule_applied = False
 
     def get_counted_cluster(self, head: Epoch) -> str | None:
@@ -84,23 +85,30 @@ class Membership:
         is_current = self._counted_partition == head.partition
         return self.cluster_id if self.is_counted and is_current else None
 
-    def enter_survey(self, head: Epoch) -> bytes | None:
-        """Return the signature for a summary, unless it belongs to a carried cluster of `head`."""
-        self.is_refreshed = False
-        carried_ids = select_omitted_ids(head)
-        if self.signature is None or not carried_ids:
-            return self.signature
-        cluster_id = self._assign_permitted_cluster(head.partition, None, carried_ids)
-        return None if cluster_id in carried_ids else self.signature
+    def get_recorded_cluster(self, head: Epoch) -> str | None:
+        """Return the cluster that has the device as a member, or had it until `meshfl recover`."""
+        if self.is_counted:
+            return None if self.is_learner else self.cluster_id
+        label = head.get_former_label(self.index)
+        return None if label is None else head.record.clusters[label].head.cluster_id
 
-    def choose_cluster(self, partition: bytes, carried_ids: Collection[str] = ()) -> int:
+    def enter_survey(self, head: Epoch) -> bytes | None:
+        """Return the signature for a summary, unless it belongs to a locked cluster of `head`."""
+        self.is_refreshed = False
+        locked_ids = select_omitted_ids(head)
+        if self.signature is None or not locked_ids:
+            return self.signature
+        cluster_id = self._assign_permitted_cluster(head, head.partition, None, locked_ids)
+        return None if cluster_id in locked_ids else self.signature
+
+    def choose_cluster(self, head: Epoch, partition: bytes) -> int:
         """Return the device's cluster index in a planned `partition`, the same at each call."""
         partition_id, rule = compute_partition_id(partition), decode_partition(partition)
         if (cluster_index := dict(self._choices).get(partition_id)) is not None:
             return cluster_index
         if self.signature is not None:
-            carried_ids = rule.stale_ids.union(carried_ids)
-            cluster_id = self._assign_permitted_cluster(partition, None, carried_ids)
+            closed_ids = select_closed_ids(head, partition)
+            cluster_id = self._assign_permitted_cluster(head, partition, None, closed_ids)
         else:
             largest_id = rule.cluster_ids[rule.member_counts.index(max(rule.member_counts))]
             cluster_id = self._find_former_cluster(rule.cluster_ids) or largest_id
@@ -117,11 +125,15 @@ class Membership:
         """Return the cluster of `head` that the device should ask to join, if any."""
         if not (head.partition and self.is_signature_known):
             return None
-        if not self.is_counted:
+        if not self.is_counted or self.cluster_id is None:
             return self.cluster_id
         self.select_own_cluster(head)
-        is_move = self.signature is not None and self.own_cluster_id != self.cluster_id
-        return self.own_cluster_id if is_move else None
+        if self.signature is None:
+            return None
+        entry = head.record.clusters[head.cluster_indexes[self.cluster_id]]
+        is_promotable = self.is_learner and admits_members(entry, head.record.policy)
+        is_due = is_promotable or self.own_cluster_id != self.cluster_id
+        return self.own_cluster_id if is_due else None
 
     def open_request(self, target: str | None) -> None:
         self._requested_id, self.has_asked = target, True
@@ -134,12 +146,15 @@ class Membership:
         label = epoch.get_label(self.index)
         is_new_partition = epoch.partition != self._counted_partition
         is_unchanged = label in (self.cluster_index, UNKNOWN) and not is_new_partition
+        was_learner = self.is_learner
+        self.is_learner = bool(epoch.learners) and epoch.get_learner_label(self.index) is not None
         if (self.is_settled and is_unchanged) or not epoch.partition:
             return False
         previous_id, self.former_cluster_index = self.cluster_id, None
         if label < UNCOUNTED:
             cluster_id = epoch.record.clusters[label].head.cluster_id
-            if self._requested_id == cluster_id and self.is_counted and not is_new_partition:
+            was_member = self.is_counted and not was_learner
+            if self._requested_id == cluster_id and was_member and not is_new_partition:
                 self.former_cluster_index = self.cluster_index
             self.is_counted = True
             self._is_rule_applied &= cluster_id == self.own_cluster_id and not is_new_partition
@@ -147,17 +162,17 @@ class Membership:
             cluster_id, self.is_counted = counted_id, True
             self._is_rule_applied &= not is_new_partition
         else:
-            cluster_id, self.is_counted = self._select_cluster(epoch, None), False
-            is_new_member = label == UNCOUNTED or self.index not in epoch.roster
-            if is_new_member and epoch.record.policy.is_cluster_frozen(cluster_id):
-                self._is_default_member, self._is_rule_applied = True, False
+            self.is_counted = False
+            cluster_id = self._select_cluster(epoch, None)
         if self.is_counted:
             self._requested_id = None
         self._counted_partition = epoch.partition
         self.cluster_id, self.cluster_index = cluster_id, epoch.cluster_indexes[cluster_id]
         self.cluster_mask = 1 << self.cluster_index
         has_report = self.choose_target(epoch) or self.former_cluster_index is not None
-        self.is_settled = self.is_signature_known and self._is_rule_applied and not has_report
+        # A learner with a signature waits for a record in which its cluster admits members.
+        is_waiting = has_report or (self.is_learner and self.signature is not None)
+        self.is_settled = self.is_signature_known and self._is_rule_applied and not is_waiting
         return previous_id != cluster_id
 
     def _find_unlabeled_cluster(self, epoch: Epoch) -> str | None:
@@ -173,47 +188,40 @@ class Membership:
             return None
         return epoch.record.clusters[cluster_index].head.cluster_id
 
-    def _select_cluster(self, epoch: Epoch, preferred: str | None) -> str:
+    def _select_cluster(self, epoch: Epoch, current_id: str | None) -> str:
         self._is_rule_applied = True
-        if self.signature is not None:
-            cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, preferred)
-            self._is_rule_applied = not self._is_default_member
-            if preferred is not None and (cluster_id != preferred or self._is_default_member):
-                entries = epoch.record.clusters
-                # The epoch of a partition does not record which clusters have their majority.
-                carried_ids = select_carried_ids(entries, epoch.record.policy).union(
-                    entry.head.cluster_id
-                    for entry in entries
-                    if entry.answered_count is None and not self._is_default_member
-                )
-                carried_ids |= decode_partition(epoch.partition).stale_ids
-                # Each epoch decides again whether a move is permitted.
-                self._is_rule_applied = False
-                cluster_id = self._assign_permitted_cluster(epoch.partition, preferred, carried_ids)
-                self._is_default_member &= cluster_id != preferred
-            self.own_cluster_id = cluster_id
-            return cluster_id
-        largest = max(epoch.record.clusters, key=lambda entry: entry.member_count)
-        return self._find_former_cluster(epoch.cluster_indexes) or largest.head.cluster_id
+        if self.signature is None:
+            largest = max(epoch.record.clusters, key=lambda entry: entry.member_count)
+            former_id = self._find_former_cluster(epoch.cluster_indexes)
+            return self.get_recorded_cluster(epoch) or former_id or largest.head.cluster_id
+        # A learner may be in its cluster by default, so no hysteresis keeps it there.
+        preferred = None if self.is_learner else current_id
+        cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, preferred)
+        if cluster_id != current_id or (self.is_learner and self.is_outlier):
+            # The result depends on the locks, so each epoch decides again.
+            self._is_rule_applied = False
+            closed_ids = select_closed_ids(epoch)
+            cluster_id = self._assign_permitted_cluster(
+                epoch, epoch.partition, preferred, closed_ids
+            )
+        self.own_cluster_id = cluster_id
+        return cluster_id
 
     def _assign_permitted_cluster(
-        self, partition: bytes, preferred: str | None, carried_ids: Collection[str]
+        self, head: Epoch, partition: bytes, preferred: str | None, closed_ids: Collection[str]
     ) -> str:
-        """Apply the assignment rule, but move no established member into or out of `carried_ids`.
+        """Apply the assignment rule, but move no member into or out of `closed_ids`.
 
-        A new member, one with its first signature, or one whose cluster ends must fit to be in one.
+        Any other device selects one of them only if it fits, since it could not train there.
         """
         assert self.signature is not None
-        cluster_id, is_outlier = assign_cluster(partition, self.signature, preferred)
-        if not (carried_ids and self.is_counted):
-            return cluster_id
-        former_id = self._find_former_cluster(decode_partition(partition).cluster_ids)
-        if former_id is None or self._is_default_member:
-            if not is_outlier:
-                return cluster_id
-        elif former_id in carried_ids:
-            return former_id
-        return assign_cluster(partition, self.signature, preferred, carried_ids)[0]
+        recorded_id = self.get_recorded_cluster(head)
+        if recorded_id in closed_ids and recorded_id in decode_partition(partition).cluster_ids:
+            return recorded_id
+        is_member = self.is_counted and not self.is_learner
+        if closed_ids and not is_member and fits_nearest_landmark(partition, self.signature):
+            closed_ids = ()
+        return assign_cluster(partition, self.signature, preferred, closed_ids)[0]
 
     def _find_former_cluster(self, cluster_ids: Collection[str]) -> str | None:
         """Return the device's cluster, whose identifier gets a new prefix with a new model."""

@@ -14,9 +14,10 @@ from pyroaring import AbstractBitMap
 from meshfl.clustering.carry_over import keep_clusters, plan_repartition
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord
-from meshfl.consensus.quorum import Tally, decode_vote_set
-from meshfl.membership.carried_clusters import select_carried_ids, select_omitted_ids
+from meshfl.consensus.quorum import Tally
+from meshfl.membership.choices import decode_vote_sets
 from meshfl.membership.drift import DriftMonitor, is_too_small, may_repartition
+from meshfl.membership.locks import Lock, get_lock, select_locked_ids, select_omitted_ids
 from meshfl.membership.member_counts import Attendance, MemberCounter
 from meshfl.membership.member_entries import plan_members
 from meshfl.membership.table_updates import choose_roll_call_range
@@ -93,7 +94,7 @@ class MembershipPlanner:
             if not head.record.clusters[total.cluster_index].head.model_hash
         )
         attendance = _build_attendance(roster, tally, answer, retried)
-        entries, table = plan_members(head, attendance, self._counter)
+        entries, table = plan_members(head, attendance, self._counter, policy)
         entries = _add_conductances(entries, survey)
         record = ProposeRecord(roster, head.partition, entries, policy, member_table=table)
         if head.partition and policy.min_version != head.record.policy.min_version:
@@ -115,23 +116,23 @@ class MembershipPlanner:
             return None if survey.summary is None else plan_partition(survey.summary, None)
         if record.partition != head.partition or not may_repartition(present_count, head):
             return None
-        carried_ids = select_carried_ids(record.clusters, record.policy)
+        locked_ids = select_locked_ids(record.clusters, record.policy)
         omitted_ids = select_omitted_ids(head)
         partition = None
         if survey.summary is not None:
             self._drift.omitted_ids = omitted_ids
-            if carried_ids <= omitted_ids:
+            if locked_ids <= omitted_ids:
                 counts = _get_surveyed_counts(survey)
                 partition = _plan_next_partition(survey.summary, counts, head, record)
             else:
-                # The summary may hold signatures of a carried cluster, which the next one omits.
+                # The summary may hold signatures of a locked cluster, which the next one omits.
                 self._drift.is_survey_due = True
         elif survey.outlier_count >= WITNESS_COUNT:
             # A survey of a former proposer may have omitted these clusters.
             self._drift.omitted_ids |= omitted_ids
-        # A cluster that is no longer carried gets new landmarks before its members can move.
+        # A cluster that is no longer locked gets new landmarks before its members can move.
         unsurveyed_ids = self._drift.omitted_ids | decode_partition(head.partition).stale_ids
-        self._drift.is_survey_due |= not unsurveyed_ids <= carried_ids
+        self._drift.is_survey_due |= not unsurveyed_ids <= locked_ids
         needs_version = (answer.votes or Votes()).needs_version
         partition = partition or _remove_small_clusters(
             record,
@@ -152,10 +153,11 @@ def _build_attendance(
 ) -> Attendance:
     votes = answer.votes or Votes()
     answered_counts = {part.cluster_index: part.member_count for part in answer.training.sums}
-    leavers, joiners, members = map(_decode_sets, (votes.leavers, votes.joiners, votes.members))
+    vote_sets = votes.leavers, votes.joiners, votes.members, votes.learners
+    leavers, joiners, members, learners = map(decode_vote_sets, vote_sets)
     for cluster_index, devices in retried.items():
-        joiners[cluster_index] = devices | joiners.get(cluster_index, devices)
-    return Attendance(roster, tally.confirmed, answered_counts, leavers, joiners, members)
+        learners[cluster_index] = devices | learners.get(cluster_index, devices)
+    return Attendance(roster, tally.confirmed, answered_counts, leavers, joiners, members, learners)
 
 
 def _get_surveyed_counts(survey: Survey) -> dict[int, int]:
@@ -170,10 +172,6 @@ def _add_conductances(entries: Sequence[ClusterEntry], survey: Survey) -> tuple[
             conductance = round(1000 * cut_weight / volume) if volume > 0 else 0
             measured[index] = replace(entry, conductance_permille=conductance)
     return tuple(measured)
-
-
-def _decode_sets(vote_sets: Mapping[int, bytes] | None) -> dict[int, AbstractBitMap]:
-    return {index: decode_vote_set(vote_set) for index, vote_set in (vote_sets or {}).items()}
 
 
 def _remove_small_clusters(
@@ -191,7 +189,7 @@ def _remove_small_clusters(
     a survey could restore it, or if the operator has resumed it since.
     """
     policy, entries = record.policy, record.clusters
-    frozen = [policy.is_cluster_frozen(entry.head.cluster_id) for entry in entries]
+    frozen = [get_lock(entry, policy) is Lock.FROZEN for entry in entries]
     # A frozen fleet holds no survey, and no survey splits a frozen cluster.
     can_split = not policy.is_frozen and any(
         not (frozen[index] or is_too_small(entry)) for index, entry in enumerate(entries)
@@ -207,23 +205,23 @@ def _remove_small_clusters(
     return keep_clusters(record.partition, kept) if 0 < len(kept) < len(entries) else None
 
 
-def list_carried_clusters(head: Epoch, record: ProposeRecord) -> list[int]:
-    """Return the indexes of the clusters that are carried in `head` or in the next `record`."""
-    carried_ids = select_omitted_ids(head)
-    carried_ids |= select_carried_ids(record.clusters, record.policy)
-    return sorted(head.cluster_indexes[cluster_id] for cluster_id in carried_ids)
+def list_locked_clusters(head: Epoch, record: ProposeRecord) -> list[int]:
+    """Return the indexes of the clusters that are locked in `head` or in the next `record`."""
+    locked_ids = select_omitted_ids(head)
+    locked_ids |= select_locked_ids(record.clusters, record.policy)
+    return sorted(head.cluster_indexes[cluster_id] for cluster_id in locked_ids)
 
 
 def _plan_next_partition(
     summary: bytes, surveyed_counts: Mapping[int, int], head: Epoch, record: ProposeRecord
 ) -> bytes | None:
-    silent_counts, absent = [], list_carried_clusters(head, record)
+    silent_counts, locked = [], list_locked_clusters(head, record)
     for index, entry in enumerate(record.clusters):
-        if index in absent:
+        if index in locked:
             silent_counts.append(entry.max_member_count)
         else:
             silent_counts.append(max(0, entry.member_count - surveyed_counts.get(index, 0)))
-    return plan_repartition(summary, record.partition, silent_counts, absent)
+    return plan_repartition(summary, record.partition, silent_counts, locked)
 
 
 def _restart_chains(entries: tuple[ClusterEntry, ...], renamed: bytes) -> tuple[ClusterEntry, ...]:
@@ -234,6 +232,7 @@ def _restart_chains(entries: tuple[ClusterEntry, ...], renamed: bytes) -> tuple[
             entry.member_count,
             joining_count=entry.joining_count,
             joiners=entry.joiners,
+            learners=entry.learners,
         )
         for name, entry in pairs
     )

@@ -11,6 +11,7 @@ import numpy as np
 from pyroaring import AbstractBitMap, FrozenBitMap
 
 from meshfl.protocol.member_table import (
+    FORMER_MEMBER_OFFSET,
     UNCOUNTED,
     UNKNOWN,
     find_indexes,
@@ -84,7 +85,8 @@ def repartition_table(
     """
     new_labels = np.full(UNKNOWN + 1, UNCOUNTED, np.uint8)
     new_labels[UNKNOWN] = UNKNOWN if successors else UNCOUNTED
-    new_labels[: len(successors)] = successors
+    for offset in (0, FORMER_MEMBER_OFFSET):
+        new_labels[offset : offset + len(successors)] = np.add(successors, offset)
     labels = new_labels[np.frombuffer(table, np.uint8)]
     labels[list_indexes(surveyed)] = UNKNOWN
     for cluster_index, members in identified.items():

@@ -8,6 +8,7 @@ or response that depends on them leaves the node. A restarted node appends to it
 from msgspec import Struct, field
 
 from meshfl.protocol.policy import SettingValues
+from meshfl.protocol.records import decode_indexes
 
 HISTORY_FORMAT_VERSION = 1
 
@@ -88,6 +89,12 @@ class HeadSummary(Struct, frozen=True):
     joiners: tuple[tuple[int, int], ...] = ()
     # See ClusterEntry. Releases up to 0.2.0 did not record it.
     max_member_count: int = 0
+    # From encode_indexes. They commit the record in the cluster, but no count includes them.
+    learners: bytes = b""
+
+    @property
+    def learner_count(self) -> int:
+        return len(decode_indexes(self.learners))
 
 
 class Collect(BaseEvent, frozen=True, tag="collect"):

@@ -1,7 +1,7 @@
 """The part of an epoch that names the cluster that counts each device: one label per index.
 
-A label is a cluster index, UNCOUNTED or UNKNOWN. An empty table has UNKNOWN for every device, and
-any other has UNCOUNTED beyond its end.
+A label is a cluster index, such an index plus FORMER_MEMBER_OFFSET, UNCOUNTED or UNKNOWN. An empty
+table has UNKNOWN for every device, and any other has UNCOUNTED beyond its end.
 """
 
 import zlib
@@ -16,6 +16,8 @@ from pyroaring import AbstractBitMap, BitMap
 from meshfl.protocol.index_runs import decode_runs, encode_runs
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
+# The device was a member of the cluster until `meshfl recover`, and no cluster counts it since.
+FORMER_MEMBER_OFFSET = 128
 # No cluster counts the device.
 UNCOUNTED = 254
 # Any one cluster may count the device.

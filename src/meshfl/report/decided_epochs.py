@@ -28,7 +28,9 @@ class DecidedEpochs:
     def add_epoch(self, proposal: Propose, seconds: float) -> None:
         previous, self.newest = self.newest, proposal
         self.roster_size = sum(end - start for start, end in proposal.roster)
-        self.heads = tuple(h for h in proposal.heads if h.member_count or h.max_member_count)
+        self.heads = tuple(
+            h for h in proposal.heads if h.member_count or h.max_member_count or h.learners
+        )
         if known_ids := {head.cluster_id for head in previous.heads}:
             self._new_ids |= {head.cluster_id for head in proposal.heads} - known_ids
         if proposal.epoch > previous.epoch:
@@ -46,7 +48,7 @@ class DecidedEpochs:
         The smallest ones are held back while they have at most `ignored_percent` of the roster.
         """
         counts = {
-            head.cluster_id: max(head.member_count, head.max_member_count)
+            head.cluster_id: max(head.member_count, head.max_member_count) + head.learner_count
             for head in self.newest.heads
             if head.cluster_id in self._new_ids
         }

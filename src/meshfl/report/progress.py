@@ -71,7 +71,10 @@ class ProgressDisplay:
         events = observer.annotations[self._logged_annotation_count :]
         if observer.bootstrap_seconds is not None and not self._is_bootstrap_logged:
             self._is_bootstrap_logged = True
-            sizes = ", ".join(f"{head.cluster_id} {head.member_count:,}" for head in observer.heads)
+            sizes = ", ".join(
+                f"{head.cluster_id} {head.member_count + head.learner_count:,}"
+                for head in observer.heads
+            )
             events.append((observer.bootstrap_seconds, f"clusters and their members: {sizes}"))
         elif observer.epoch > self._logged_epoch and (text := self._describe_skipping_clusters()):
             events.append((observer.epoch_seconds, text))

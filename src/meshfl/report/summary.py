@@ -101,7 +101,7 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
         "clusters": [
             {
                 "cluster_id": head.cluster_id,
-                "member_count": head.member_count,
+                "member_count": head.member_count + head.learner_count,
                 "version": head.version,
                 "round": head.round,
                 "saved_round": max(

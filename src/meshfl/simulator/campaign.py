@@ -92,6 +92,7 @@ def draw_case(
     on_radio: bool = False,
     aggregation_mode: AggregationMode = "shared-tree",
     partial_drift_share: float = 0.0,
+    late_signature_share: float = 0.0,
 ) -> Case:
     random = Random(f"{seed}/case")
     [size_range] = random.choices(list(SIZE_SHARES), list(SIZE_SHARES.values()))
@@ -120,6 +121,7 @@ def draw_case(
         has_local_steps=seed % 2 == 1,
         aggregation_mode=aggregation_mode,
         partial_drift_share=partial_drift_share,
+        late_signature_share=late_signature_share,
     )
     has_duel = random.choice([False, False, True])
     if has_drift:

@@ -28,6 +28,7 @@ from meshfl.synthetic.scenarios import Territory
 
 POOL_DEVICE_COUNT = 1000
 UPDATE_BYTES = 8
+MAX_SIGNATURE_EPOCH = 10
 
 
 @dataclass(frozen=True)
@@ -47,6 +48,8 @@ class LightFleet:
     aggregation_mode: AggregationMode = "shared-tree"
     # This share of the signatures lies a random part of the way to that new group.
     partial_drift_share: float = 0.0
+    # This share of the devices has no signature until a random epoch, so they start as learners.
+    late_signature_share: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -151,6 +154,12 @@ class LightWorkload:
             if random.random() < fleet.partial_drift_share:
                 target = random.choice(self._drift_signatures)
                 self._signatures[device] = _blend_signatures(signature, target, random.random())
+        random = Random(f"{seed}/late_signatures/{min(device_ids)}")
+        self._signature_epochs = {
+            device: random.randint(1, MAX_SIGNATURE_EPOCH)
+            for device in device_ids
+            if random.random() < fleet.late_signature_share
+        }
 
     def reveal_readings(self, newest_epoch: Epoch) -> None:
         epoch_count = newest_epoch.record.ancestor_count
@@ -160,12 +169,16 @@ class LightWorkload:
             for device in self._changed_devices:
                 if device % 3 == 0:
                     self._signatures[device] = self._random.choice(self._drift_signatures)
+        for device, signature_epoch in list(self._signature_epochs.items()):
+            if epoch_count >= signature_epoch:
+                del self._signature_epochs[device]
+                self._changed_devices.append(device)
 
     def transfer_readings(self, retired_index: int, new_index: int) -> None:
         self._signatures[new_index] = self._signatures[retired_index]
 
     def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
-        return [self._signatures[device] for device in devices]
+        return [None if d in self._signature_epochs else self._signatures[d] for d in devices]
 
     def compute_updates(
         self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1

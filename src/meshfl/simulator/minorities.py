@@ -9,7 +9,8 @@ from itertools import chain, starmap
 
 from pyroaring import BitMap
 
-from meshfl.protocol.history import Choose, ClusterChoice, Commit, Entry, Propose
+from meshfl.checker.members import list_learners
+from meshfl.protocol.history import Choose, ClusterChoice, Commit, Entry, Propose, Train
 from meshfl.protocol.records import decode_indexes, get_cluster_number
 from meshfl.simulator.simulation import Simulation
 
@@ -37,6 +38,8 @@ class MinorityCheck:
         self._commits: dict[int, Commit] = {}
         # By epoch hash and cluster identifier, the devices that committed the epoch as members.
         self._members: dict[tuple[str, str], BitMap] = defaultdict(BitMap)
+        # By epoch number and cluster identifier.
+        self._learners: dict[tuple[int, str], BitMap] = defaultdict(BitMap)
         # The cluster index that each device chose: by partition identifier; by partition hash, if
         # the choice reached the proposer; and by the hash of the record that counted it.
         self._choices: dict[str, dict[int, int]] = defaultdict(dict)
@@ -49,6 +52,10 @@ class MinorityCheck:
         event = entry.event
         if isinstance(event, Commit) and event.epoch_hash in self._proposals:
             self._observe_commit(entry.devices, event)
+        elif isinstance(event, Train):
+            if learners := self._learners[event.epoch, event.cluster_id] & BitMap(entry.devices):
+                message = f"device index {learners[0]} trains as a learner in epoch {event.epoch}"
+                self.violations.setdefault("learner_training", message)
         elif isinstance(event, ClusterChoice):
             self._choices[event.partition_id] |= dict.fromkeys(entry.devices, event.cluster_index)
         elif isinstance(event, Choose):
@@ -69,8 +76,10 @@ class MinorityCheck:
         record = self._proposals[commit.epoch_hash]
         self._newest_epoch = max(self._newest_epoch, commit.epoch)
         if commit.cluster_id is not None:
-            self._commits.update(dict.fromkeys(devices, commit))
-            self._check_count(devices, record, commit.cluster_id)
+            learners = self._learners[commit.epoch, commit.cluster_id] = list_learners(record)
+            members = [device for device in devices if device not in learners]
+            self._commits.update(dict.fromkeys(members, commit))
+            self._check_count(members, record, commit.cluster_id)
             if outsiders := BitMap(devices) - self._rosters[commit.epoch_hash] - self._revoked:
                 self.violations.setdefault(
                     "fleet_minority",
@@ -123,10 +132,10 @@ class MinorityCheck:
     def _check_clusters(self, record: Propose, parent: Propose) -> None:
         member_counts: Counter[str] = Counter()
         absent_counts: Counter[str] = Counter()
-        chosen_ids = self._find_chosen_clusters(parent)
+        chosen_ids, learners = self._find_chosen_clusters(parent), list_learners(parent)
         for device, commit in self._commits.items():
             is_absent = commit.epoch < parent.epoch
-            if not (is_absent and device in self._revoked):
+            if not ((is_absent and device in self._revoked) or device in learners):
                 number = get_cluster_number(chosen_ids.get(device, commit.cluster_id or ""))
                 member_counts[number] += 1
                 absent_counts[number] += is_absent

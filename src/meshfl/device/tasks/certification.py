@@ -30,7 +30,7 @@ class CertificationTask(WaveTask[Certification], kw_only=True):
         durable = self.replica.durable
         if self.state in ANSWERING_STATES and durable.head.hash == self.request.header.head_hash:
             kept_hashes = durable.witnessed_hashes or ()
-            own_index = durable.head.cluster_indexes.get(durable.cluster_id or "")
+            own_index = durable.head.cluster_indexes.get(self.replica.get_voting_cluster() or "")
             witnesses += tuple(
                 (index, Witness(self.device_id, self.location, index == own_index, self.port.index))
                 for index, model_hash in self.model_hashes.items()

@@ -36,7 +36,9 @@ class ChoiceTask(WaveTask[ChoiceRequest], kw_only=True):
             own := build_choice(self.membership, self.request, head, self.is_first_wave)
         ):
             parts += (own,)
-            cluster_index = self.membership.choose_cluster(partition := self.request.partition)
+            cluster_index = self.membership.choose_cluster(
+                head, partition := self.request.partition
+            )
             self.port.record(ClusterChoice(compute_partition_id(partition).hex(), cluster_index))
         return (merge_choices(parts, self.port.has_field_links),)
 

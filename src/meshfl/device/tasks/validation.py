@@ -48,7 +48,7 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
             models.pin_models(group.model_hashes)
             is_drawn = group.score_stride and draw % group.score_stride == 0
             is_member = group.cluster_index == self.membership.cluster_index
-            if is_drawn and is_member and replica.is_confirmed:
+            if is_drawn and is_member and replica.is_confirmed and not self.membership.is_learner:
                 scored = tuple(filter(None, map(models.get_model, group.model_hashes)))
                 self.is_scoring = len(scored) == len(group.model_hashes)
                 if self.is_scoring:
@@ -74,7 +74,7 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
     def _add_own_results(self) -> None:
         durable = self.replica.durable
         stored = {model.hash for model in durable.models}
-        own_index = durable.head.cluster_indexes.get(durable.cluster_id or "")
+        own_index = durable.head.cluster_indexes.get(self.replica.get_voting_cluster() or "")
         for group in self.request.groups:
             if stored.issuperset(group.model_hashes):
                 is_member = group.cluster_index == own_index

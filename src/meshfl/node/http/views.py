@@ -12,11 +12,12 @@ from pyroaring import BitMap
 
 from meshfl.client import schema
 from meshfl.clustering.partition import decode_partition, decode_record, has_former_clusters
+from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.storage.export import describe_version
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
-from meshfl.protocol.records import Version
+from meshfl.protocol.records import Version, decode_indexes
 from meshfl.protocol.settings import DeviceSpec
 
 # Each page takes a few milliseconds at most.
@@ -139,9 +140,10 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
             member_count=member_count,
             conductance=entry.conductance_permille and entry.conductance_permille / 1000,
             validation_loss=entry.validation_loss,
-            frozen=policy.is_cluster_frozen(entry.head.cluster_id),
+            frozen=get_lock(entry, policy) is Lock.FROZEN,
             rollback=rollbacks.get(entry.head.cluster_id),
             failed_round_count=entry.failure_count,
+            learner_count=len(decode_indexes(entry.learners)),
         )
         for entry, member_count in zip(epoch.record.clusters, member_counts, strict=True)
     ]
