@@ -22,7 +22,7 @@ from scipy import ndimage, signal
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import TRAIN_FRACTION, find_grown_rows
-from meshfl.learning.arrays import select_ranked
+from meshfl.learning.analog.reductions import compute_median
 from meshfl.learning.calendar import build_calendar
 from meshfl.readings.fleet import open_fleet
 
@@ -63,11 +63,9 @@ def compute_day_statistics(loads, calendar) -> list[np.ndarray]:
     weights = np.float32(np.where(is_same_type, 1, 0.05) * 0.92 ** ages[:, None, None])
     mean = np.nansum(days * weights, axis=0) / ((days == days) * weights).sum(axis=0)
 
-    def compute_median(values):
-        return (select_ranked(values, 0.49) + select_ranked(values, 0.51)) / 2
-
+    parts = np.where(is_same_type, days, np.nan), days[:7], days[6::7]
     others = [
-        *map(compute_median, [np.where(is_same_type, days, np.nan), days[:7], days[6::7]]),
+        *(compute_median(np.moveaxis(part, 0, -1)) for part in parts),
         days[0],
         days[6],
         np.nanmean(days[:3], axis=0),

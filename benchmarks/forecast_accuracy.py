@@ -109,7 +109,7 @@ def report_fleet(fleet: Fleet, arguments: argparse.Namespace) -> None:
             models[name] = train_round(workload, members, models[name], round_number, member_count)
         is_last = round_number == arguments.rounds
         evaluation = evaluate_models(
-            fleet, settings, list_served(clusters, models), baselines=is_last, correction=is_last
+            fleet, settings, list_served(clusters, models), baselines=is_last, serving=is_last
         )
         fleet_ratio, group_ratios = reference.compute_ratios(evaluation)
         worst = max(group_ratios, key=group_ratios.get)

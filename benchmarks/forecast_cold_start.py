@@ -18,7 +18,7 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_totals import train_clusters
-from meshfl.learning.forecaster import round_readings
+from meshfl.learning.rounding import round_readings
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.readings.buffer import load_buffer
 from meshfl.readings.fleet import open_fleet

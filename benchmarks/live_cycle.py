@@ -2,7 +2,7 @@
 
 Rounds start at a fixed interval. After each, the client fetches all forecasts and posts the next
 readings, with one request per node. A cycle's time is the sum of its three phases, without the idle
-time before the round, and includes the fits that expire with its readings.
+time before the round.
 
 Single forecasts of Zipf-distributed devices are timed during those phases: first at a fixed rate,
 then, in further cycles, from connections that each send a request as soon as the last is answered.
@@ -237,7 +237,7 @@ def run_benchmark(arguments, directory):
     entries = read_node_list(state)
     # The label, and the rate and connection count of each of its cycles.
     plan = {
-        "First cycle, which fits every correction": [(0, 0)],
+        "First cycle": [(0, 0)],
         f"Cycle at {arguments.rate} requests/s": [(arguments.rate, 0)] * arguments.cycles,
         f"Cycle at {arguments.connections} connections": [(0, arguments.connections)]
         * arguments.cycles,

@@ -1,4 +1,4 @@
-"""CPU time of a fit, a batched forecast and a single forecast on one core, without HTTP."""
+"""CPU time of a batched forecast and a single forecast on one core, without HTTP."""
 
 import argparse
 import tempfile
@@ -13,8 +13,7 @@ from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import load_buffer
 from meshfl.synthetic.generator import generate_fleet
 
-DEVICE_COUNT = 768
-# The residual layer has weights from round 4 on, and costs nothing before.
+DEVICE_COUNT = 192
 ROUND_COUNT = 5
 REPEAT_COUNT = 9
 
@@ -58,13 +57,10 @@ def main():
     threadpool_limits(1)
     workload, buffer = create_workload(arguments)
     model = train_model(workload)
-    print(f"With a fit: {time_forecasts(workload, model, arguments.batch_size):.0f} us")
     for label, sizes in (("In a batch", (arguments.batch_size,)), ("Single", (1, 64))):
         times = []
         for _ in range(REPEAT_COUNT):
             buffer.reveal_steps(1)
-            for device in range(DEVICE_COUNT):
-                workload.refresh_fit(device, model)
             times.append(time_forecasts(workload, model, *sizes))
         print(f"{label}: {np.median(times):.0f} us ({min(times):.0f} to {max(times):.0f})")
 

@@ -1,7 +1,7 @@
 """Time to model of a generated fleet on real nodes of this machine, with default settings.
 
 The time runs from the first node's start until 99% of connected devices serve a saved model whose
-held-out error, without local correction, is within 3% of the central per-group reference for the
+own held-out error is within 3% of the central per-group reference for the
 fleet and within 10% for every true group. Accuracy is evaluated after the run.
 Exits 1 if that accuracy is not reached, the run stalls, or the histories do not prove the promises.
 """

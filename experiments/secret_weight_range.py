@@ -34,7 +34,7 @@ def main() -> None:
         window.SECRET_WEIGHT_RANGE = segment.SECRET_WEIGHT_RANGE = np.float32(weight_range)
         models = {name: train_round(workload, rows, None, 1) for name, rows in clusters.items()}
         served = list_served(clusters, models)
-        error = evaluate_models(fleet, settings, served, baselines=False, correction=False).error
+        error = evaluate_models(fleet, settings, served, baselines=False, serving=False).error
         scores = decode_differences(load_forecaster(settings, *served[0]), series, step_count, 1)
         print(weight_range, f"{error['cluster']:.4f}", *(f"{s:.3f}" for s in scores), flush=True)
 

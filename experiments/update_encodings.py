@@ -74,9 +74,7 @@ def main() -> None:
                     workload, rows, round_trip, has_feedback, round_count
                 )
             served = list_served(groups, models)
-            error = evaluate_models(
-                fleet, settings, served, baselines=False, correction=False
-            ).error
+            error = evaluate_models(fleet, settings, served, baselines=False, serving=False).error
             microseconds = min(timeit.repeat(partial(round_trip, vector), number=100)) * 1e4
             print(
                 f"{model}, {name}: error {error['cluster']:.5f}, "

@@ -18,4 +18,4 @@ With the fix, none is worse.
 **Cost.** Such a device is fitted at every step until its regular fit no longer ends in the fault's level: up to five
 days, or seven at hourly steps. After a smaller fault, the regular fit still stays.
 
-**Test.** `test_a_fit_does_not_outlast_a_long_placeholder` in `tests/learning/test_ended_faults.py`.
+**Test.** `test_a_forecast_does_not_outlast_a_long_placeholder` in `tests/learning/test_ended_faults.py`.

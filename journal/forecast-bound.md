@@ -24,7 +24,14 @@ in `tests/learning/test_forecast_faults.py`.
 
 ## Replay against 0.3.0
 
-[The table](../docs/serving.md#replay-of-real-meters) was measured on ac976e6 with the fixes for
+| Fleet | Release | MAE of `median_kw` | RMSE of `load_kw` | Coverage | On days 3 to 10 | Forecasts outside the bound |
+|---|---|---|---|---|---|---|
+| Buildings | 0.3.0 (6a4d9b7) | 0.0538 | 0.0787 | 81.25% | 71.86% | 236 |
+| Buildings | 0.4.0 | 0.0538 | 0.0787 | 81.28% | 70.91% | 0 |
+| Households | 0.3.0 (6a4d9b7) | 0.4832 | 0.9136 | 79.08% | 76.25% | 852 |
+| Households | 0.4.0 | 0.4812 | 0.8814 | 79.11% | 76.34% | 0 |
+
+The table was measured on ac976e6 with the fixes for
 [ended faults](fit-outlasts-placeholder.md), weekend zeros and flat weekends. It preceded only the rule for the
 [first and last day at a wrong scale](wrong-scale-on-idle-loads.md). A scan of every twelfth step found no such range in either data set.
 No error is over 0.5% higher than in 0.3.0. The buildings' coverage is 0.8 points lower on days 1 and 2, and 1.0 points

@@ -1,6 +1,6 @@
 # Single households do not follow a step (open)
 
-**Found by.** `experiments/household_steps.py`.
+**Found by.** `household_steps.py` (an experiment of commit 0472691).
 
 **Symptom.** Two hours after a step to 3 times its load, the median Swiss household is forecast at 0.47 of the
 truth.
@@ -29,7 +29,7 @@ with the local forecast:
 | The same | 3 and 5 | 0.57 / 0.87 | +0.4% | +0.9% |
 | The same, by the lowest reading | 1 and 3 | 0.64 / 0.88 | +3.5% | +2.3% |
 
-Gradient boosting across households, trained with added steps (`experiments/household_step_prior.py`), does
+Gradient boosting across households, trained with added steps (`household_step_prior.py` (an experiment of commit 0472691)), does
 better. At the odds of one step a year it forecasts 0.53 of a threefold step, as the product does. At 330 and
 3,300 times those odds it forecasts 0.79 and 0.91, for 0.5% and 3% more MAE than without steps, and a bias that
 is 0.7 and 3.5 points higher; its pooled RMSE falls.

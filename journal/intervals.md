@@ -11,8 +11,8 @@ unit of the residual layer, so models, medians and means are bit-identical.
 ## Comparison
 
 Coverage is that of `meshfl simulate --rounds 40` on the whole fleet, one run each, the first design's at an
-earlier commit. The other columns come from `python experiments/interval_variants.py FLEET --horizon H
---stride N`, with one model for both designs and N chosen for 17 to 34 devices. Deviation is the mean
+earlier commit. The other columns come from `interval_variants.py FLEET --horizon H
+--stride N` (an experiment of commit 0472691), with one model for both designs and N chosen for 17 to 34 devices. Deviation is the mean
 distance of a device's coverage from 80%, in points. A lower Winkler score is better.
 
 | Fleet | Horizon | Coverage, first | Second | Deviation, first | Second | Winkler score, second over first |

@@ -29,7 +29,7 @@ With the three changes, two nodes listed their forecasts in 4.3 to 4.6 s, expire
 With `benchmarks/serving_cost.py` on all 32 cores of another machine, batches of 32, 64, 96 and 160 took
 255 to 283, 202 to 228, 143 to 245 and 145 to 207 µs (four processes each). Memory sets the limit of 96.
 
-The second design does less instead of doing the same faster. `experiments/serving_shortcuts.py` gives,
+The second design does less instead of doing the same faster. `serving_shortcuts.py` (an experiment of commit 0472691) gives,
 for 192 devices and the first residual layer:
 
 | Design | In a batch | With a fit | Error on Swiss / buildings / `regional` |

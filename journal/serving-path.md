@@ -51,7 +51,7 @@ day. What remains is the price of following steps: 0.7% at four hours and 1% a d
 ### Single households
 
 The goal of 20% after two hours is **missed** for single households, on which two hours at several
-times the usual load are an appliance more often than a step. `experiments/household_steps.py` gives,
+times the usual load are an appliance more often than a step. `household_steps.py` (an experiment of commit 0472691) gives,
 for the fallback on every sixth Swiss meter, the median forecast over the expected one:
 
 | Design | 3 times | 0.3 times | 10 times | Error without a step |

@@ -60,8 +60,10 @@ def create_served_forecaster(meters: Meters, round_count: int, **options):
 
 def create_network_forecaster(meters: Meters, parameter_path: Path, horizon: int):
     """Forecast with the network alone, from a parameter file."""
+    # Release 0.4.0 lacks these modules, and must be able to run the rest of this package.
     from meshfl.learning.analog.forecast import forecast_loads
-    from meshfl.learning.forecaster import round_readings
+    from meshfl.learning.forecaster import bound_loads
+    from meshfl.learning.rounding import round_readings
 
     parameters = {name: np.float32(tensor) for name, tensor in load_file(parameter_path).items()}
 
@@ -72,8 +74,7 @@ def create_network_forecaster(meters: Meters, parameter_path: Path, horizon: int
         origins = np.array([history.start + len(history.values) - 1 for history in histories])
         values = round_readings(values)
         batch = SeriesBatch(values, meters.first_step, meters.step_seconds, meters.time_zone)
-        loads = forecast_loads(parameters, batch, horizon, origins=origins).swapaxes(0, 1)
-        limits = [1.8 * f.reduce(values, 1, initial=0)[:, None, None] for f in (np.fmin, np.fmax)]
-        return loads.clip(*limits)
+        loads = forecast_loads(parameters, batch, horizon, origins=origins)
+        return bound_loads(loads, values).swapaxes(0, 1)
 
     return forecast_histories

@@ -40,8 +40,8 @@ def start_fleet(tmp_path, start_command):
 
 
 def test_up_finds_the_groups_and_each_cluster_beats_the_global_model(tmp_path, start_command):
-    fleet = generate_fleet(tmp_path / "fleet", 500, seed=1)
-    outputs = ["--report", "report.json", "--predictions", "predictions.parquet"]
+    generate_fleet(tmp_path / "fleet", 500, seed=1)
+    outputs = ["--report", "report.json"]
     start_command("up", "fleet", "--state", "state", "--rounds", 10, *outputs).wait_for_exit()
 
     report = json.loads((tmp_path / "report.json").read_text())
@@ -55,8 +55,6 @@ def test_up_finds_the_groups_and_each_cluster_beats_the_global_model(tmp_path, s
     seconds = [0, report["bootstrap_seconds"], *(r["elapsed_seconds"] for r in report["rounds"])]
     assert seconds == sorted(seconds)
     assert 0 < report["bytes_per_device_round"]["mean"] <= report["bytes_per_device_round"]["max"]
-    predictions = pyarrow.parquet.read_table(tmp_path / "predictions.parquet")
-    assert set(predictions["device_id"].to_pylist()) == set(fleet.device_ids)
     assert verify_histories([tmp_path / "state"]).passed
 
 
@@ -154,7 +152,9 @@ def test_imported_meters_beat_persistence(tmp_path, start_command):
 
     start_command("import", "meters.csv", "--output", "fleet").wait_for_exit()
     options = ["--state", "state", "--rounds", 3, "--report", "report.json"]
-    start_command("up", "fleet", *options).wait_for_exit()
+    start_command("up", "fleet", *options, "--predictions", "rows.parquet").wait_for_exit()
+    device_ids = pyarrow.parquet.read_table(tmp_path / "rows.parquet")["device_id"].to_pylist()
+    assert set(device_ids) == {f"{meter:03}" for meter in range(20)}
     error = json.loads((tmp_path / "report.json").read_text())["error"]
     assert max(error["served"], error["cluster"]) < error["persistence"]
 

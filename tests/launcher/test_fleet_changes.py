@@ -27,7 +27,7 @@ OUTPUT_OPTIONS = "--report", "report.json", "--html", "report.html", "--predicti
 def start_up(start_command, uniform_fleet, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     arguments = "up", uniform_fleet, "--state", "state", "--round-interval", 0.3, *OUTPUT_OPTIONS
-    return lambda *options: start_command(*arguments, *options)
+    return lambda *options: start_command(*arguments, "--train-fraction", 0.98, *options)
 
 
 def read_outputs(directory):

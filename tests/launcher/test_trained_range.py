@@ -27,7 +27,7 @@ def test_resumed_runs_hold_out_only_what_no_run_revealed(tmp_path, uniform_fleet
     first_origins = []
     for rounds, replay_steps in ((3, 10), (4, 0), (12, 10)):
         options = "--rounds", rounds, "--replay", replay_steps, "--predictions", "rows.parquet"
-        options += "--train-fraction", 0.4, "--round-interval", 0.5
+        options += "--train-fraction", 0.7, "--round-interval", 0.5
         start_command("up", uniform_fleet, "--state", "state", *options).wait_for_exit()
         origins = pyarrow.parquet.read_table(tmp_path / "rows.parquet")["origin"]
         first_origins.append(min(origins.to_pylist()))

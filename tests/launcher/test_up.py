@@ -111,11 +111,11 @@ def test_stored_settings_take_precedence_over_defaults_but_not_options(uniform_f
 
 
 def test_replayed_readings_are_not_held_out(tmp_path, uniform_fleet, start_up):
-    options = ["--rounds", 3, "--train-fraction", 0.5, "--replay", 5, "--round-interval", 1]
+    options = ["--rounds", 3, "--train-fraction", 0.9, "--replay", 5, "--round-interval", 1]
     start_up(*options, "--predictions", "predictions.parquet").wait_for_exit()
     origins = pyarrow.parquet.read_table(tmp_path / "predictions.parquet")["origin"].to_pylist()
     fleet = open_fleet(uniform_fleet)
-    last_training_step = fleet.first_step + fleet.step_count // 2 + 3 * 5 - 1
+    last_training_step = fleet.first_step + fleet.get_train_step_count(0.9) + 3 * 5 - 1
     assert min(origins).timestamp() >= last_training_step * fleet.step_seconds
 
 

@@ -1,4 +1,15 @@
+import tomllib
+from pathlib import Path
+
 import pytest
+
+KNOWN_FAILURES = tomllib.loads(Path(__file__).with_name("known_failures.toml").read_text())
+
+
+def pytest_itemcollected(item):
+    for reason, names in KNOWN_FAILURES.items():
+        if item.name in names:
+            item.add_marker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 @pytest.fixture(autouse=True)

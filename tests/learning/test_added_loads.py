@@ -9,8 +9,6 @@ from tests.learning.test_scheduled_loads import generate_schedule
 
 pytestmark = pytest.mark.filterwarnings("error")
 
-FACTOR_XFAIL = pytest.mark.xfail(strict=True, reason="a step is fitted as a factor")
-
 
 def generate_office(slot_count):
     return np.tile(generate_schedule(range(5), range(8, 18), 20, 100, slot_count), 3)
@@ -23,7 +21,6 @@ def check_switches(loads, days, slot_count):
     np.testing.assert_allclose(actual[:, 0, 0], loads[stops], rtol=0.2)
 
 
-@FACTOR_XFAIL
 @pytest.mark.parametrize("slot_count", [96, 24])
 @pytest.mark.parametrize("step_day", [28, 31])
 def test_the_schedule_continues_on_top_of_an_added_load(slot_count, step_day):
@@ -32,7 +29,6 @@ def test_the_schedule_continues_on_top_of_an_added_load(slot_count, step_day):
     check_switches(loads, range(step_day + 1, 45), slot_count)
 
 
-@FACTOR_XFAIL
 def test_the_schedule_continues_after_each_of_many_transfers():
     loads = generate_office(24)
     loads += 150 * (np.arange(len(loads)) // (11 * 24) % 2)
@@ -48,7 +44,6 @@ def test_a_missed_reading_at_a_switch_keeps_an_added_load(hour):
     assert forecast.load_kw == pytest.approx([loads[-1]] * 4, rel=0.2)
 
 
-@pytest.mark.xfail(strict=True, reason="140 kW lies within the band of a load of 100 kW")
 def test_a_small_added_load_stays_on_its_first_evening():
     loads = generate_office(96)
     loads[28 * 96 :] += 40
@@ -59,20 +54,11 @@ def test_a_small_added_load_stays_on_its_first_evening():
 def test_a_transfer_on_the_second_weekend_adds_no_schedule():
     loads = generate_office(96)[: 13 * 96 + 72]
     loads[11 * 96 + 48 :] += 80
-    # The device index sets the time of the fit.
-    actual = forecast_histories([loads] * 96, "local")[:, 0]
+    actual = forecast_histories([loads], "local")[:, 0]
     np.testing.assert_allclose(actual, 100, rtol=0.2)
 
 
-def test_a_working_day_does_not_confirm_the_first_hour_of_a_weekend_transfer():
-    loads = generate_office(96)[: 13 * 96 + 72]
-    loads[int(12.7 * 96) :] += 40
-    # The fit of device 0 has two readings for the transfer's first hour.
-    np.testing.assert_allclose(forecast_histories([loads], "local")[0, 0], 60, rtol=0.2)
-
-
-@pytest.mark.xfail(strict=True, reason="two weekend days do not establish a median day")
 def test_a_small_transfer_on_the_second_saturday_is_followed():
     loads = generate_office(96)[: 13 * 96 + 72]
     loads[int(12.7 * 96) :] += 40
-    np.testing.assert_allclose(forecast_histories([loads] * 96, "local")[:, 0], 60, rtol=0.2)
+    np.testing.assert_allclose(forecast_histories([loads], "local")[:, 0], 60, rtol=0.2)

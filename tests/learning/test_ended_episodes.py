@@ -14,13 +14,13 @@ FEEDER_KW = 60 + 40 * np.cos(2 * np.pi * (DAYS - 0.75))
 
 
 def add_noise(loads):
-    """Return [device, step]. The device index sets the time of a fit within 192 steps."""
-    return loads * np.random.default_rng(0).normal(1, 0.02, (192, len(loads)))
+    """Return [device, step]."""
+    return loads * np.random.default_rng(0).normal(1, 0.02, (12, len(loads)))
 
 
 def measure_max_error(loads, days, hours):
     """Return the largest error in kW of the hour's mean from each of `hours` on each of `days`."""
-    errors, devices = [], range(0, len(loads), 16)
+    errors, devices = [], range(len(loads))
     for stop in (96 * day + int(4 * hour) for day in days for hour in hours):
         forecasts = create_workload(create_buffer(loads[:, :stop])).compute_forecasts(devices, None)
         errors.append([f.load_kw for f in forecasts] - loads[devices, stop : stop + 4])

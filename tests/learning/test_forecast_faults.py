@@ -5,6 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 
+from meshfl.learning.rounding import round_coarsely, round_readings
 from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -50,7 +51,6 @@ def test_a_lone_faulty_reading_hardly_changes_the_forecast(source, step_seconds,
         for series in faulty:
             series[-age] = value
         actual = forecast_histories(faulty, source, step_seconds, horizon)
-        # With under 1.5 days, the forecast is a level of 3 to 7 readings.
         np.testing.assert_allclose(actual[:, :2], expected[:, :2], rtol=0.7 if days == 1 else 0.15)
         for loads, series in zip(actual, clean, strict=True):
             assert 0 <= loads.min() <= loads.max() <= 2 * series.max()
@@ -114,15 +114,24 @@ def test_the_median_keeps_the_base_load_of_an_office_on_an_unlisted_holiday(sour
     assert np.abs(medians[:76] - 10).mean() < 1
 
 
+def generate_bursts():
+    random = np.random.default_rng(0)
+    bursts = (random.random((12, 240)) < 0.2).repeat(4, axis=1) * random.exponential(5, (12, 960))
+    return [row[: 80 * (device + 1)] for device, row in enumerate(bursts)]
+
+
+@pytest.mark.parametrize("source", SOURCES)
+@pytest.mark.parametrize("sign", [1, -1])
+def test_the_mean_of_an_intermittent_load_is_not_zero(source, sign):
+    loads = forecast_histories([sign * history for history in generate_bursts()[2:]], source)
+    assert (sign * loads[:, 0].sum(axis=1) > 0).all()
+
+
 @pytest.mark.parametrize("source", SOURCES)
 @pytest.mark.parametrize("sign", [1, -1])
 def test_a_forecast_has_no_sign_that_the_device_never_showed(source, sign):
-    random = np.random.default_rng(0)
-    bursts = (random.random((12, 240)) < 0.2).repeat(4, axis=1) * random.exponential(5, (12, 960))
-    histories = [sign * row[: 80 * (device + 1)] for device, row in enumerate(bursts)]
-    loads = forecast_histories(histories, source)
+    loads = forecast_histories([sign * history for history in generate_bursts()], source)
     assert (sign * loads >= 0).all()
-    assert (sign * loads[2:, 0].sum(axis=1) > 0).all()
     assert (loads[:, 2] <= loads[:, 1]).all() and (loads[:, 1] <= loads[:, 3]).all()
 
 
@@ -145,7 +154,8 @@ def test_any_history_gives_a_finite_and_ordered_forecast(source, step_seconds):
 def test_a_constant_load_is_forecast_within_its_rounding(reading_count):
     constants = np.array([12.5, 0, 257, 0.001, -30])[:, None]
     loads = forecast_histories(constants.repeat(reading_count, axis=1), "local")
-    np.testing.assert_allclose(loads[:, 0], constants.repeat(4, axis=1), rtol=0.02)
+    rounded = round_coarsely(round_readings(constants)) if reading_count < 192 else constants
+    np.testing.assert_allclose(loads[:, 0], rounded.repeat(4, axis=1), rtol=0.02)
 
 
 def measure_errors_after(faults, step_seconds, source="linear"):
@@ -188,10 +198,7 @@ def test_a_fault_that_has_ended_does_not_recur_wherever_it_lies(faults, step_sec
     assert measure_errors_after(faults, step_seconds) < 0.5
 
 
-@pytest.mark.parametrize(
-    "step_seconds",
-    [900, pytest.param(3600, marks=pytest.mark.xfail(strict=True, reason="fitted as a step"))],
-)
+@pytest.mark.parametrize("step_seconds", [900, 3600])
 def test_a_placeholder_in_most_of_the_history_does_not_recur(step_seconds):
     assert measure_errors_after([(3.3, 130, 0, 9999)], step_seconds) < 0.5
 
@@ -208,7 +215,6 @@ def test_hours_at_a_wrong_scale_on_the_first_day_do_not_recur():
     assert measure_errors_after([(0.2, 6, 100, 0)], 900) < 0.5
 
 
-@pytest.mark.xfail(strict=True, reason="an irregular machine gives the same readings")
 def test_three_runs_at_a_wrong_scale_do_not_recur():
     faults = [(0.2, 6, 100, 0), (1.6, 3, 100, 0), (3.9, 3, 100, 0)]
     assert measure_errors_after(faults, 900) < 0.5
@@ -262,7 +268,6 @@ def test_a_time_of_day_without_readings_is_forecast_from_adjacent_ones(source, a
     assert (actual[3] - actual[2] > 0.05 * expected).all()
 
 
-@pytest.mark.xfail(strict=True, reason="two hours cannot tell such a step from an appliance")
 @pytest.mark.parametrize("hours", [1, 2])
 def test_a_single_household_follows_a_step(hours):
     loads = generate_loads(30, days=20)
@@ -304,8 +309,7 @@ def test_a_first_working_day_before_a_weekend_has_no_wrong_scale():
 
 @pytest.mark.parametrize("standby_kw", [0, 60])
 def test_a_second_weekend_shutdown_ends_on_monday(standby_kw):
-    # One device for each age of a fit.
-    loads = 400 + generate_loads(96, days=14)
+    loads = 400 + generate_loads(8, days=14)
     expected = loads[:, 7 * 96 : 8 * 96 - 12].mean(axis=1)
     loads[:, np.arange(14 * 96) // 96 % 7 >= 5] = standby_kw
     actual = forecast_histories(loads[:, :-12], "local", horizon=96)[:, 0, 12:].mean(axis=1)

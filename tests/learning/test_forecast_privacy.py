@@ -8,7 +8,8 @@ bits of every reading, and require identical forecasts. That covers every functi
 import numpy as np
 import pytest
 
-from meshfl.learning import serving
+from meshfl.learning import forecaster
+from meshfl.learning.rounding import MAX_COARSE_RATIO, round_coarsely, round_readings
 from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
 
 MODELS = ["linear", "mlp", "examples.custom_model:TrendModel"]
@@ -54,7 +55,8 @@ def test_a_forecast_is_independent_of_the_low_bits_of_every_reading(name, seed):
 
 
 def test_the_comparison_detects_every_forecast_from_unrounded_readings(monkeypatch):
-    monkeypatch.setattr(serving, "round_readings", np.copy)
+    monkeypatch.setattr(forecaster, "round_readings", np.copy)
+    monkeypatch.setattr(forecaster, "round_coarsely", np.copy)
     for original, altered in compute_forecast_pairs("linear", 0):
         assert original != altered
 
@@ -69,8 +71,33 @@ def test_a_round_reading_is_approximated_but_not_repeated(reading_count):
     np.testing.assert_allclose([fallback, trained], 12.5, rtol=0.5)
 
 
+@pytest.mark.parametrize("reading_count", [1, 2, 16, 191])
+@pytest.mark.parametrize("earlier_days", [0, 14])
+def test_a_new_sensor_has_one_forecast_for_several_whole_readings(reading_count, earlier_days):
+    """Readings that precede a long gap do not hide the new ones."""
+    random = np.random.default_rng(reading_count)
+    earlier = np.append(generate_loads(1, earlier_days), np.full(earlier_days * 960, np.nan))
+    lowest = 4 * random.integers(2, 200, reading_count)
+    offsets = [*range(4), random.integers(4, size=reading_count)]
+    histories = [np.append(earlier, lowest + offset) for offset in offsets]
+    histories.append(2 * histories[0])
+    workload = create_workload(create_buffer(histories))
+    first, *others, doubled = workload.compute_forecasts(range(len(histories)), None)
+    assert others == [first] * 4
+    assert doubled != first
+
+
+def test_coarse_rounding_merges_whole_readings_from_4_kw_and_keeps_the_sign_and_magnitude():
+    whole = round_coarsely(round_readings(np.arange(4, 2048, dtype=np.float32)))
+    assert np.unique(whole, return_counts=True)[1].min() == 2
+    readings = np.float32(np.outer([-1, 1], np.geomspace(1e-9, 1e7, 10_000)))
+    ratios = round_coarsely(round_readings(readings)) / readings
+    assert 0.8 < ratios.min() < ratios.max() < MAX_COARSE_RATIO
+    np.testing.assert_array_equal(round_coarsely(np.float32([0, np.nan])), [0, np.nan])
+
+
 def test_a_bound_at_the_past_peak_reveals_no_low_bits(monkeypatch):
-    monkeypatch.setattr("meshfl.learning.anomalies.MAX_FORECAST_PEAKS", 0.25)
+    monkeypatch.setattr(forecaster, "MAX_FORECAST_PEAKS", 0.25)
     pairs = compute_forecast_pairs("linear", 0)
     assert any(original.lower_kw == original.upper_kw for original, _ in pairs)
     assert all(original == altered for original, altered in pairs)

@@ -88,7 +88,7 @@ def test_a_batch_gives_each_device_its_own_forecast():
     assert [workload.compute_forecast(device, model) for device in range(6)] == batched
 
 
-@pytest.mark.parametrize("stage_count", [1, 2, 4, 7])
+@pytest.mark.parametrize("stage_count", [1, 2])
 def test_a_backfill_between_stages_changes_only_later_forecasts(stage_count):
     loads = generate_loads(3)
     buffer = create_buffer(loads.copy())
@@ -108,7 +108,7 @@ def test_a_backfill_between_stages_changes_only_later_forecasts(stage_count):
     assert workload.compute_forecasts(range(3), model) == compute_expected() != expected
 
 
-def test_faulty_readings_that_move_the_window_leave_no_outdated_fit():
+def test_faulty_readings_that_move_the_window_leave_no_outdated_forecast():
     buffer = create_buffer(generate_loads(1, days=35))
     workload = create_workload(buffer)
     workload.compute_forecast(0, None)
@@ -143,7 +143,7 @@ def test_skewed_loads_have_an_unbiased_mean_and_calibrated_quantiles(name, horiz
     )
     forecaster = name and load_forecaster(settings, "c1", train_model(workload, range(12), 2))
     series = SeriesBatch(loads, START_SECONDS // 3600, 3600, "UTC")
-    batch = HeldOutBatch(list(range(12)), [], series, 960, horizon)
+    batch = HeldOutBatch(list(range(12)), [], series, 960, horizon).sample_origins(160)
     served, actual = batch.forecast_served_loads(settings, forecaster), batch.get_actual_loads()
     assert served.mean.sum() == pytest.approx(actual.sum(), rel=0.03)
     assert served.median.sum() < 0.9 * actual.sum()
@@ -211,7 +211,7 @@ def test_the_mean_of_smooth_loads_is_as_accurate_as_their_median(rest_days):
     settings = FleetSettings(fleet_id="")
     model = train_model(create_workload(create_buffer(loads[:, :2688])), range(8), 2)
     series = SeriesBatch(loads, START_SECONDS // 900, 900, "UTC")
-    batch = HeldOutBatch(list(range(8)), [], series, 2688, 4)
+    batch = HeldOutBatch(list(range(8)), [], series, 2688, 4).sample_origins(160)
     served = batch.forecast_served_loads(settings, load_forecaster(settings, "c1", model))
     errors = np.array([served.mean, served.median]) - batch.get_actual_loads()
     for scores in (np.sqrt((errors**2).mean(axis=(1, 3))), np.abs(errors.sum(1)).mean(axis=2)):

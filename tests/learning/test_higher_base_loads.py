@@ -3,14 +3,13 @@
 import numpy as np
 import pytest
 
-from tests.learning.test_added_loads import FACTOR_XFAIL
 from tests.learning.test_forecast_faults import forecast_histories
 from tests.learning.test_household_steps import generate_households
 
 pytestmark = pytest.mark.filterwarnings("error")
 
 
-@pytest.mark.parametrize("hours", [38, pytest.param(56, marks=FACTOR_XFAIL)])
+@pytest.mark.parametrize("hours", [38, 56])
 def test_an_added_load_does_not_multiply_a_households_appliances(hours):
     loads = generate_households()
     expected_kw = loads.mean(axis=1) + 1

@@ -7,8 +7,6 @@ from tests.learning.test_forecast_faults import forecast_histories
 
 pytestmark = pytest.mark.filterwarnings("error")
 
-WITHIN_BAND_XFAIL = pytest.mark.xfail(strict=True, reason="most readings stay within the band")
-
 
 def generate_households():
     """Return three weeks of a base load, a refrigerator and appliances that run for 30 minutes."""
@@ -28,7 +26,6 @@ def measure_ratios(changed_loads, source="local", horizon=4):
     return changed / unchanged
 
 
-@WITHIN_BAND_XFAIL
 @pytest.mark.parametrize("source", ["local", "linear"])
 @pytest.mark.parametrize("factor", [3, 0.3, 10])
 @pytest.mark.parametrize("hours", [2, 4, 9, 30])
@@ -38,7 +35,6 @@ def test_a_single_household_follows_a_step_of_its_appliances(source, factor, hou
     np.testing.assert_allclose(np.median(measure_ratios(loads, source), axis=0), factor, rtol=0.25)
 
 
-@WITHIN_BAND_XFAIL
 def test_missed_readings_do_not_end_a_step():
     loads = generate_households()
     loads[:, -24:] *= 3

@@ -23,10 +23,7 @@ def generate_constant_load(weekdays, hours, peak_kw, slot_count):
     return loads + generate_schedule(range(7), range(19, 24), 0, 0.15, slot_count)
 
 
-FIRST_RUNS_XFAIL = pytest.mark.xfail(strict=True, reason="three such runs count as an error code")
-
-
-@pytest.mark.parametrize("days", [pytest.param(7, marks=FIRST_RUNS_XFAIL), 9, 14, 28])
+@pytest.mark.parametrize("days", [7, 9, 14, 28])
 def test_a_constant_load_on_three_weekdays_is_no_error_code(days):
     loads = generate_constant_load([0, 2, 4], range(8, 14), 45.1, 96)
     loads *= np.random.default_rng(1).normal(1, np.where(loads < 1, 0.02, 0))
@@ -66,13 +63,11 @@ def test_a_reading_after_a_gap_ends_an_outage(factor):
     assert 0.8 * min(factor, 1) < ratio < 1.2 * max(factor, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="a constant-power load gives the same readings")
 def test_four_runs_of_a_placeholder_do_not_recur():
     faults = [(day, 3, 0, 9999) for day in (1.2, 2.5, 3.9, 4.7)]
     assert measure_errors_after(faults, 900) < 0.5
 
 
-@pytest.mark.xfail(strict=True, reason="too few valid readings show which level is the fault")
 def test_faults_in_half_of_the_first_days_do_not_recur():
     assert measure_errors_after([(0.1, 14, 100, 0), (1.1, 14, 100, 0)], 900) < 0.5
 
@@ -91,7 +86,6 @@ def test_an_hour_of_the_first_weekend_does_not_recur(day, factor):
     np.testing.assert_allclose(actual, loads[stop], rtol=0.25)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="weekend days share a day type")
 def test_a_six_day_load_is_absent_on_the_second_sunday():
     steps = np.arange(13 * 96 + 20)
     is_running = (steps // 96 % 7 < 6) & (steps % 96 >= 20) & (steps % 96 < 28)

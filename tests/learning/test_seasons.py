@@ -20,19 +20,9 @@ def forecast_next_day(compute_loads, step_seconds, resume_day, day_count, time_z
     return forecast.load_kw, truth[-slot_count:]
 
 
-FORMER_SEASON_XFAIL = pytest.mark.xfail(strict=True, reason="readings before the gap always count")
-
-
 @pytest.mark.parametrize("step_seconds", [900, 3600])
-@pytest.mark.parametrize(
-    ("former_peak_kw", "peak_kw", "day_count"),
-    [
-        *(pytest.param(20, 100, days, marks=FORMER_SEASON_XFAIL) for days in (1, 2, 3, 5)),
-        *(pytest.param(100, 20, days, marks=FORMER_SEASON_XFAIL) for days in (1, 5)),
-        (100, 20, 2),
-        (100, 20, 3),
-    ],
-)
+@pytest.mark.parametrize("day_count", [1, 2, 3, 5])
+@pytest.mark.parametrize(("former_peak_kw", "peak_kw"), [(20, 100), (100, 20)])
 def test_a_solar_site_is_forecast_in_its_new_season(
     step_seconds, day_count, former_peak_kw, peak_kw
 ):

@@ -28,7 +28,8 @@ def generate_appliance_loads(device_count, days):
 def replay_loads(loads, origins, model, horizon=4, time_zone="UTC"):
     settings = FleetSettings(fleet_id="test", horizon=horizon, time_zone=time_zone)
     series = SeriesBatch(loads, START_SECONDS // 900, 900, time_zone)
-    return replay_served_loads(settings, series, origins, load_forecaster(settings, "c1", model))
+    forecaster = load_forecaster(settings, "c1", model)
+    return np.array(replay_served_loads(series, np.array(origins), horizon, forecaster))
 
 
 @pytest.mark.parametrize("horizon", [4, 192])
@@ -36,20 +37,19 @@ def test_a_replayed_forecast_uses_no_later_reading(horizon):
     loads = generate_appliance_loads(3, 15)
     model = train_model(create_workload(create_buffer(loads), horizon=horizon), range(3), 4)
     # Clocks move forward on the 14th day.
-    origins, altered = range(1150, 1240), loads.copy()
+    origins, altered = range(1149, 1240, 10), loads.copy()
     altered[:, 1200:] *= 0.6
     forecasts = [
-        np.array(replay_loads(values, origins, model, horizon, "Europe/Zurich"))[..., :50]
+        replay_loads(values, origins, model, horizon, "Europe/Zurich")[..., :6]
         for values in (loads, altered)
     ]
     np.testing.assert_array_equal(*forecasts)
 
 
-def test_the_replay_equals_what_a_node_serves_right_after_a_fit():
+@pytest.mark.parametrize("step_count", [1, 191, 192, 1000, 30 * 96])
+def test_the_replay_equals_what_a_node_serves(step_count):
     loads = generate_appliance_loads(3, 30)
-    workload = create_workload(create_buffer(loads))
-    model, step_count = train_model(workload, range(3), 4), loads.shape[1]
-    served = workload.compute_forecast(0, model)
-    replayed = np.array(replay_loads(loads, range(step_count - 1, step_count), model))[:, 0, :, 0]
+    model = train_model(create_workload(create_buffer(loads)), range(3), 4)
+    served = create_workload(create_buffer(loads[:, :step_count])).compute_forecast(0, model)
     expected = [served.load_kw, served.median_kw, served.lower_kw, served.upper_kw]
-    np.testing.assert_allclose(replayed, expected, rtol=1e-5)
+    assert replay_loads(loads, [step_count - 1], model)[:, 0, :, 0].tolist() == expected

@@ -67,7 +67,6 @@ class LinearModel(ForecastModel):
     max_update_norm = 1e5
     quantize_updates = False
     compact_updates = True
-    equivalent_history_days = 120.0
 
     def __init__(self, settings: FleetSettings) -> None:
         super().__init__(settings)

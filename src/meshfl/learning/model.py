@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 
 import numpy as np
 
+from meshfl.learning.analog.parameters import load_pretrained_parameters
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
 from meshfl.learning.window import LoadWindow
@@ -48,10 +49,6 @@ class ForecastModel(FederatedModel):
 
     # Number of devices for which compute_updates takes about 15 ms.
     batch_size = 16
-    # With None, a device corrects the model's own errors, and so fits again for each version.
-    # Otherwise it corrects an autoregression of its own, which outlasts the versions, and the
-    # model counts as this many days of the device's history in the mean of both forecasts.
-    equivalent_history_days: float | None = None
 
     @abstractmethod
     def predict_loads(self, parameters: Parameters, window: LoadWindow) -> Floats:
@@ -62,6 +59,10 @@ class ForecastModel(FederatedModel):
     ) -> Floats:
         """Return the last `origin_count` origins of predict_loads. Override this to save time."""
         return self.predict_loads(parameters, window)[:, :, -origin_count:]
+
+    def build_network_parameters(self, parameters: Parameters) -> Parameters:
+        """Return the parameters of the analog network that serves this version."""
+        return load_pretrained_parameters()
 
     @abstractmethod
     def compute_updates(

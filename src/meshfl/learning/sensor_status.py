@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshfl.learning.forecaster import round_readings
+from meshfl.learning.rounding import round_readings
 from meshfl.learning.window import find_readings
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.coarse_readings import DISTANCE_COUNT, MAX_INTERVAL_SECONDS

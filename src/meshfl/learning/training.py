@@ -6,45 +6,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats
-from meshfl.learning.forecaster import round_readings
-from meshfl.learning.placeholders import find_dropouts, find_suspect_rows, remove_placeholders
 from meshfl.learning.segment import MIN_MEMBERS_PER_PART
-from meshfl.learning.window import (
-    WINDOW_STEPS,
-    LoadWindow,
-    build_batch_calendar,
-    build_window,
-    slice_batch,
-)
+from meshfl.learning.window import WINDOW_STEPS, LoadWindow, build_window, slice_batch
 from meshfl.readings.series import SeriesBatch
 
 # Two days with a quarter of the readings missing.
 MIN_HISTORY_DAYS = 1.5
-# Faults stay if fewer days would remain, since the device could not join its cluster then.
-_MIN_SCREENED_DAYS = 2
 # The lower bound keeps ratios of losses meaningful for constant loads.
 MIN_VALIDATION_LOSS = 0.002
 MAX_VALIDATION_LOSS = 4.0
 # Readings per window, over all its devices. Larger windows fall out of the processor's cache.
 _WINDOW_READING_COUNT = 16 * WINDOW_STEPS
-
-
-def remove_batch_placeholders(batch: SeriesBatch, horizon: int) -> None:
-    """Replace ended faults with NaN, in place."""
-    is_dropout, high_rows = find_dropouts(batch.values), find_suspect_rows(batch.values)
-    for row in np.union1d(high_rows, np.flatnonzero(is_dropout.any(axis=1))):
-        calendar, values = build_batch_calendar(batch, horizon), batch.values[row]
-        is_working_day = calendar.step_day_types[: len(values)] == 0
-        # A cluster must learn a weekend shutdown, unless the load runs a week earlier or later.
-        week_steps = 7 * calendar.slot_count
-        is_running = np.pad(~is_working_day & ~is_dropout[row] & (values == values), week_steps)
-        is_disproved = is_working_day | is_running[: len(values)] | is_running[2 * week_steps :]
-        if row not in high_rows and is_disproved[is_dropout[row]].mean() < 0.5:
-            continue
-        if np.isfinite(rounded := round_readings(values)).any():
-            loads = remove_placeholders(rounded, calendar.slot_count, is_working_day)
-            if np.isfinite(loads).sum() >= _MIN_SCREENED_DAYS * calendar.slot_count:
-                values[np.isnan(loads)] = np.nan
 
 
 def split_training_windows(

@@ -18,10 +18,6 @@ from meshfl.readings.series import MAX_PLAUSIBLE_LOAD_KW, SeriesBatch
 
 # A model sees this many of the newest steps: 28 days at 15 minutes.
 WINDOW_STEPS = 2688
-# A device fits its band and its correction again after at most this many steps.
-MAX_FIT_LIFETIME_STEPS = 192
-# They learn from this many steps. The reading buffer must hold these and a lifetime more.
-HISTORY_STEPS = WINDOW_STEPS
 # Loads are clipped to this multiple of the device's scale.
 MAX_SCALED_LOAD = 40.0
 # The scale of a device whose loads are all zero.

@@ -256,7 +256,7 @@ class Node:
 
     def _register_device(self, spec: DeviceSpec) -> None:
         if self._device_ids.setdefault(spec.index, spec.device_id) != spec.device_id:
-            # The windows and fits in memory are keyed by index.
+            # The windows in memory are keyed by index.
             raise MeshflError(
                 f"{spec.device_id!r} has the index of a discarded enrollment; start the node again"
             )

@@ -4,7 +4,6 @@ import math
 import time
 from collections.abc import Mapping, Sequence
 
-from meshfl.learning.fits import FitStore
 from meshfl.learning.serving import Forecast
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
@@ -25,10 +24,8 @@ SIGNATURE_BATCH_FACTOR = 4
 class PacedWorkload(ForecastWorkload):
     """A request waits for the batch in progress, whose duration depends on the machine."""
 
-    def __init__(
-        self, settings: FleetSettings, buffer: ReadingBuffer, fit_store: FitStore | None = None
-    ) -> None:
-        super().__init__(settings, buffer, fit_store)
+    def __init__(self, settings: FleetSettings, buffer: ReadingBuffer) -> None:
+        super().__init__(settings, buffer)
         self._full_batch_size = self.batch_size
         self._pacing_end_time = 0.0
         # By device, the revision of its readings and their signature. A device that restarts needs

@@ -18,7 +18,6 @@ from meshfl.node import huge_pages
 from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
-from meshfl.node.background_fits import run_background_fits
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config, read_provisioning
 from meshfl.node.garbage_collection import collect_frozen_garbage, enable_collection
 from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT, limit_sqlite_heap, trim_heap_after_work
@@ -150,8 +149,6 @@ async def _serve(
             tasks.append(asyncio.create_task(huge_pages.collapse_heap(has_started)))
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
-            tasks.append(asyncio.create_task(run_background_fits(node.driver, node.forecasting)))
-            tasks.append(asyncio.create_task(node.forecasting.fit_cache.run_writes()))
         if node.transport.suspension:
             tasks.append(asyncio.create_task(monitor_speed(node.driver, node.transport.suspension)))
         stop_conditions = [*mesh_tasks, *tasks, node.stopped]

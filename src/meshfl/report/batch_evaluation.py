@@ -29,17 +29,14 @@ class BatchEvaluator:
     settings: FleetSettings
     # None omits the local baseline too.
     global_models: CentralModels | None
-    with_correction: bool = True
+    # The number of origins at which the serving path is replayed. 0 omits "served".
+    served_origin_count: int
     with_predictions: bool = False
 
     def evaluate_batch(self, batch: HeldOutBatch, cluster_id: str, model: bytes) -> BatchResult:
         retain_heap(len(batch.rows) * 2)
         forecaster = load_forecaster(self.settings, cluster_id, model)
-        forecasts, scored_loads = {}, None
-        if self.with_correction or self.with_predictions:
-            served = batch.forecast_served_loads(self.settings, forecaster)
-            forecasts["served"] = served.median
-            scored_loads = select_scored_loads(batch, served)
+        forecasts = {}
         predictors: dict[str, Forecaster | Ridge] = {"cluster": forecaster}
         if self.global_models:
             predictors["local"] = fit_local_ridge(batch.build_training_window())
@@ -49,10 +46,21 @@ class BatchEvaluator:
             forecasts[method] = batch.forecast_loads(predictor.predict_scaled_loads)
         forecasts["persistence"] = batch.forecast_persistence()
         errors = {method: batch.measure_errors(loads) for method, loads in forecasts.items()}
-        if not self.with_predictions:
-            return BatchResult(errors, scored_loads, None)
-        rows = build_prediction_rows(batch, cluster_id, forecasts["cluster"], served)
-        return BatchResult(errors, scored_loads, rows)
+        if not self.served_origin_count:
+            return BatchResult(errors, None, None)
+        sample = batch.sample_origins(self.served_origin_count)
+        served = sample.forecast_served_loads(self.settings, forecaster)
+        cluster_kw = forecasts["cluster"][..., sample.origin_indexes]
+        # The model's known error at all origins corrects most of the sampling error.
+        served_errors, cluster_errors = map(sample.measure_errors, (served.median, cluster_kw))
+        errors["served"] = {
+            row: max(error + errors["cluster"][row] - cluster_errors[row], 0)
+            for row, error in served_errors.items()
+        }
+        rows = None
+        if self.with_predictions:
+            rows = build_prediction_rows(sample, cluster_id, cluster_kw, served)
+        return BatchResult(errors, select_scored_loads(sample, served), rows)
 
 
 def load_forecaster(settings: FleetSettings, cluster_id: str, encoded_model: bytes) -> Forecaster:

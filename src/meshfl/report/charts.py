@@ -28,7 +28,7 @@ _ACCENT_COLOR = "#1f6feb"
 # Label, color and line style of each method.
 _ERROR_SERIES = {
     "cluster": ("cluster model", _ACCENT_COLOR, "o-"),
-    "served": ("with local correction", "#0f9d6b", ".-"),
+    "served": ("served forecast", "#0f9d6b", "D"),
 }
 _BASELINES = {
     "persistence": ("persistence", _LABEL_COLOR, "-."),
@@ -74,7 +74,7 @@ def draw_errors(
             if axes is overview or name != "persistence":
                 axes.axhline(baselines[name], color=color, linestyle=style, label=label)
         for name, (label, color, style) in _ERROR_SERIES.items():
-            errors = [error[name] for error in errors_by_round.values()]
+            errors = [error.get(name, float("nan")) for error in errors_by_round.values()]
             axes.plot(list(errors_by_round), errors, style, color=color, label=label)
         axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
     overview.set_ylim(0, 1.05 * overview.get_ylim()[1])

@@ -1,6 +1,6 @@
 """What a device gains from the fleet, by the length of its history.
 
-"served" is compared with two baselines that use the same model, rounds and private correction:
+"served" is compared with two baselines that use the same model, rounds and serving path:
 "alone" trains on the device's own readings, and "unclustered" on devices of all clusters as one.
 """
 
@@ -21,7 +21,7 @@ from meshfl.readings.fleet import Fleet
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.report.batch_evaluation import load_forecaster
 from meshfl.report.central import build_windows, iterate_rounds
-from meshfl.report.evaluation import create_workers
+from meshfl.report.evaluation import count_served_origins, create_workers
 from meshfl.report.held_out import HeldOutBatch, load_batches
 
 METHODS = ("served", "alone", "unclustered")
@@ -58,13 +58,21 @@ def compare_by_history(
     round_count = min(round_count, _MAX_ROUND_COUNT)
     with threadpool_limits(1):
         unclustered = _train_cluster(settings, batches + others, round_count)
+        replay_count = len(METHODS) * len(batches)
+        origin_count = count_served_origins(replay_count)
         tasks = (
             delayed(_compare_device)(
-                settings, batch, served[batch.rows[0]], unclustered, round_count
+                settings,
+                batch.sample_origins(origin_count),
+                served[batch.rows[0]],
+                unclustered,
+                round_count,
             )
             for batch in batches
         )
-        workers = create_workers(len(METHODS) * len(batches) * fleet.step_count, settings.horizon)
+        workers = create_workers(
+            replay_count * fleet.step_count, settings.horizon, replay_count * origin_count
+        )
         results = iter(list(workers(tasks)))
     comparison = {}
     for name, members in ranges.items():

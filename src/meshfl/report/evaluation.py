@@ -30,6 +30,12 @@ GLOBAL_TRAINING_DEVICE_COUNT = 600
 OVERHEAD_LEAD_COUNT = 12
 MIN_PARALLEL_LEAD_COUNT = 19_200_000
 MAX_WORKER_COUNT = 12
+# A served forecast costs as much as this many leads.
+SERVED_FORECAST_LEAD_COUNT = 2000
+# The serving path is therefore replayed at this many origins per device, or at more if that gives
+# fewer forecasts than MIN_SERVED_FORECAST_COUNT.
+SERVED_ORIGIN_COUNT = 32
+MIN_SERVED_FORECAST_COUNT = 2048
 
 
 @dataclass(frozen=True)
@@ -56,7 +62,7 @@ class DeviceSample:
 class Evaluation:
     """Errors by method. A method is absent where no device has a defined error.
 
-    "served" and "cluster" are the served model with and without the private correction. "local" is
+    "served" and "cluster" are the served forecast and the cluster's model alone. "local" is
     a ridge model per device, "global" the fleet's model trained centrally without clusters, and
     "global_ridge" one ridge model for all devices. "persistence" repeats the last reading.
     """
@@ -65,7 +71,7 @@ class Evaluation:
     error_by_cluster: dict[str, dict[str, float]]
     error_by_group: dict[str, dict[str, float]]
     device_errors: dict[str, DeviceErrors]
-    # The result of LoadScorer.compute_scores. None without the correction.
+    # The result of LoadScorer.compute_scores. None without "served".
     load_error: dict[str, dict[str, float]] | None = None
 
 
@@ -79,7 +85,7 @@ class Reference:
     sample: DeviceSample
 
     def compute_ratios(self, evaluation: Evaluation) -> tuple[float, dict[str, float]]:
-        """Return the uncorrected error over the reference, for the fleet and by true group.
+        """Return the model's error over the reference, for the fleet and by true group.
 
         Both sides average the same devices. A group without an evaluated device gives NaN.
         """
@@ -126,15 +132,15 @@ def evaluate_models(
     *,
     predictions_path: Path | None = None,
     baselines: bool = True,
-    correction: bool = True,
+    serving: bool = True,
     max_devices: int | None = None,
 ) -> Evaluation:
     """Evaluate `served`, which maps a row of the fleet to its cluster and model.
 
-    `baselines=False` omits "local", "global" and "global_ridge"; `correction=False` omits "served".
-    `predictions_path` overrides `correction` and `max_devices`: the file covers every served row.
+    `baselines=False` omits "local", "global" and "global_ridge"; `serving=False` omits "served".
+    `predictions_path` overrides `serving` and `max_devices`: the file covers every row and origin.
     """
-    count_training_steps(fleet, settings)
+    held_out_count = fleet.step_count - count_training_steps(fleet, settings)
     sample = sample_devices(fleet, None if predictions_path else max_devices)
     rows = [row for row in sample.weights if row in served]
     heads = list(dict.fromkeys(served[row] for row in rows))
@@ -149,12 +155,15 @@ def evaluate_models(
             closing(PredictionWriter(predictions_path))
         )
         global_models = _train_global_models(fleet, settings) if baselines and rows else None
-        evaluator = BatchEvaluator(settings, global_models, correction, writer is not None)
+        origin_count = held_out_count if writer else serving * count_served_origins(len(rows))
+        evaluator = BatchEvaluator(settings, global_models, origin_count, writer is not None)
         tasks = (
             delayed(evaluator.evaluate_batch)(batch, *served[batch.rows[0]])
             for batch in load_batches(fleet, settings, rows, keys)
         )
-        for result in create_workers(len(rows) * fleet.step_count, settings.horizon)(tasks):
+        served_count = len(rows) * min(origin_count, held_out_count)
+        workers = create_workers(len(rows) * fleet.step_count, settings.horizon, served_count)
+        for result in workers(tasks):
             for method, batch_errors in result.errors.items():
                 errors[method] |= batch_errors
             if result.scored_loads:
@@ -199,10 +208,15 @@ def compute_reference(
     return Reference(error, error_by_group, best_errors, sample)
 
 
-def create_workers(reading_count: int, horizon: int) -> Parallel:
+def count_served_origins(device_count: int) -> int:
+    return max(SERVED_ORIGIN_COUNT, MIN_SERVED_FORECAST_COUNT // max(device_count, 1))
+
+
+def create_workers(reading_count: int, horizon: int, served_count: int = 0) -> Parallel:
     """Return a process pool, or for little work a loop in this process."""
     worker_count = min(cpu_count(), MAX_WORKER_COUNT)
-    is_parallel = reading_count * (horizon + OVERHEAD_LEAD_COUNT) >= MIN_PARALLEL_LEAD_COUNT
+    lead_count = reading_count * (horizon + OVERHEAD_LEAD_COUNT)
+    is_parallel = lead_count + served_count * SERVED_FORECAST_LEAD_COUNT >= MIN_PARALLEL_LEAD_COUNT
     return Parallel(worker_count if is_parallel else 1, return_as="generator", max_nbytes=None)
 
 

@@ -1,6 +1,7 @@
 """Replays forecasts over the held-out range, as devices would have made them."""
 
 from collections.abc import Callable, Iterator, Sequence
+from copy import copy
 from dataclasses import replace
 from functools import cached_property
 from itertools import compress
@@ -10,8 +11,7 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.learning.arrays import Floats, stack_shifts
-from meshfl.learning.correction import LoadDistribution
-from meshfl.learning.forecaster import Forecaster, convert_to_kilowatts
+from meshfl.learning.forecaster import Forecaster, LoadDistribution, convert_to_kilowatts
 from meshfl.learning.window import (
     WINDOW_STEPS,
     LoadWindow,
@@ -29,6 +29,8 @@ _SEGMENT_STEPS = 1024
 # Readings per HeldOutBatch, and per call to Fleet.load_series.
 _BATCH_READING_COUNT = 16 * WINDOW_STEPS
 _LOAD_READING_COUNT = 1 << 23
+# Multiples of this fraction spread over a range without aliasing with the day or the week.
+_GOLDEN_FRACTION = (5**0.5 - 1) / 2
 
 # Error by row of the fleet. Rows whose error is undefined are absent.
 DeviceErrors = dict[int, float]
@@ -54,10 +56,26 @@ class HeldOutBatch:
         self._series = series
         self._horizon = horizon
         self._origins = range(train_step_count - 1, series.values.shape[1] - horizon)
+        # The positions in `_origins` that this batch covers.
+        self.origin_indexes = np.arange(len(self._origins))
         self.origin_timestamps = (series.first_step + np.array(self._origins)) * series.step_seconds
         self._readings = stack_shifts(series.values[:, train_step_count - 1 :], horizon + 1)
         # [device, origin]
         self.has_reading = find_readings(self._readings[:, 0])
+
+    def sample_origins(self, count: int) -> "HeldOutBatch":
+        """Return this batch with about `count` of its origins, the same for all of a fleet."""
+        total = len(self.origin_indexes)
+        if count >= total:
+            return self
+        indexes = np.unique((np.arange(count) * _GOLDEN_FRACTION % 1 * total).astype(np.intp))
+        sample = copy(self)
+        sample.origin_indexes = self.origin_indexes[indexes]
+        sample.origin_timestamps = self.origin_timestamps[indexes]
+        sample._readings = self._readings[..., indexes]
+        sample.has_reading = self.has_reading[:, indexes]
+        sample.is_scored = self.is_scored[..., indexes]
+        return sample
 
     def build_training_window(self) -> LoadWindow:
         return build_window(self.training, self._horizon, is_training=True)
@@ -82,13 +100,14 @@ class HeldOutBatch:
             convert_to_kilowatts(predict_scaled_loads(window), window, series)[:, :, first_origin:]
             for series, window, first_origin in self._segments
         ]
-        return np.concatenate(parts, axis=2)
+        return np.concatenate(parts, axis=2).take(self.origin_indexes, axis=2)
 
     def forecast_served_loads(
         self, settings: FleetSettings, forecaster: Forecaster | None
     ) -> LoadDistribution:
         """Return what the devices would serve. Without `forecaster`, that is the local fallback."""
-        return replay_served_loads(settings, self._series, self._origins, forecaster)
+        origins = self._origins.start + self.origin_indexes
+        return replay_served_loads(self._series, origins, settings.horizon, forecaster)
 
     def get_actual_loads(self) -> Floats:
         """Return the readings after each origin, as [device, horizon, origin]; NaN is a gap."""

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshfl.learning.arrays import Floats
-from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.forecaster import LoadDistribution
 from meshfl.report.held_out import DeviceErrors, HeldOutBatch
 
 FIELD_NAMES = ("load_kw", "median_kw")

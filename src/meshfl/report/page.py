@@ -110,6 +110,7 @@ def compute_error_curve(
             settings,
             collect_served_models(observer, snapshots[round_number], read_model),
             baselines=round_number == rounds[-1],
+            serving=round_number == rounds[-1],
             max_devices=CURVE_DEVICE_COUNT,
         )
         if not evaluation.error:

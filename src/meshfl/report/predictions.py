@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshfl.learning.arrays import Floats
-from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.forecaster import LoadDistribution
 from meshfl.report.held_out import HeldOutBatch
 
 _ROW_GROUP_SIZE = 500_000

@@ -1,62 +1,40 @@
-"""Replays the serving path over many origins at once, with no reading after each origin."""
+"""Replays the serving path at past origins, with no reading after each origin."""
 
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
-from meshfl.learning import forecaster as pipeline
-from meshfl.learning.arrays import Records, stack_records
-from meshfl.learning.correction import LoadDistribution
-from meshfl.learning.forecaster import Forecaster
-from meshfl.learning.short_history import count_required_readings, forecast_short_history
+from meshfl.learning.forecaster import (
+    Forecaster,
+    LoadDistribution,
+    count_window_steps,
+    find_new_sensors,
+    forecast_loads,
+)
 from meshfl.learning.stages import run_stages
-from meshfl.learning.window import HISTORY_STEPS, WINDOW_STEPS, slice_batch
-from meshfl.protocol.settings import FleetSettings
+from meshfl.learning.window import slice_batch
 from meshfl.readings.series import SeriesBatch
-
-# The replay fits the band after this many steps, about as often as a device.
-_BAND_LIFETIME_STEPS = 96
-# To save time, it fits the correction only after this many, or once the readings have doubled or
-# their mean has moved by a tenth.
-_CORRECTION_LIFETIME_STEPS = 10 * _BAND_LIFETIME_STEPS
 
 
 def replay_served_loads(
-    settings: FleetSettings, series: SeriesBatch, origins: range, forecaster: Forecaster | None
+    series: SeriesBatch, origins: NDArray[np.intp], horizon: int, forecaster: Forecaster | None
 ) -> LoadDistribution:
     """Return the forecasts in kW from the columns `origins` of `series`."""
-    series = replace(series, values=pipeline.round_readings(series.values))
-    shape = len(LoadDistribution._fields), len(series.values), settings.horizon, len(origins)
-    loads = np.empty(shape, np.float32)
-    window_steps = pipeline.limit_step_count(WINDOW_STEPS, settings)
-    history_steps = pipeline.limit_step_count(HISTORY_STEPS, settings)
-    corrections: dict[int, Records] = {}
-    expiry_steps, units = [0] * len(series.values), np.zeros(len(series.values))
-    for start in origins[::_BAND_LIFETIME_STEPS]:
-        results = loads[..., start - origins.start :][..., :_BAND_LIFETIME_STEPS]
-        origin_count = results.shape[-1]
-        batch = slice_batch(series, slice(None), start + 1 - window_steps, start + origin_count)
-        bands = {}
-        for row, values in enumerate(batch.values):
-            reading_count = int(np.isfinite(values[:-origin_count]).sum())
-            if reading_count < count_required_readings(settings):
-                results[:, row, None] = forecast_short_history(settings, values, origin_count)
-                continue
-            past = slice_batch(series, slice(row, row + 1), start - history_steps, start)
-            history = pipeline.trim_history(past)
-            bands[row] = band = pipeline.fit_band(settings, history)
-            if start >= expiry_steps[row] or not np.isclose(band["unit"][0], units[row], rtol=0.1):
-                units[row] = band["unit"][0]
-                corrections[row] = pipeline.fit_correction(settings, history, band, forecaster)
-                expiry_steps[row] = start + min(reading_count, _CORRECTION_LIFETIME_STEPS)
-        if rows := list(bands):
-            stages = pipeline.forecast_loads(
-                settings,
+    step_count = count_window_steps(series.step_seconds)
+    values = np.pad(series.values, [(0, 0), (step_count - 1, 0)], constant_values=np.nan)
+    padded = replace(series, values=values, first_step=series.first_step - step_count + 1)
+    loads = np.empty((len(LoadDistribution._fields), len(values), horizon, len(origins)), "float32")
+    for index, origin in enumerate(origins.tolist()):
+        batch = slice_batch(padded, slice(None), origin, origin + step_count)
+        is_new_sensor = find_new_sensors(batch.values, batch.step_seconds)
+        for is_new in set(is_new_sensor.tolist()):
+            rows = is_new_sensor == is_new
+            stages = forecast_loads(
                 replace(batch, values=batch.values[rows]),
-                stack_records(list(bands.values())),
-                stack_records([corrections[row] for row in rows]),
-                forecaster,
-                origin_count,
+                horizon,
+                None if is_new else forecaster,
+                is_new=is_new,
             )
-            results[:, rows] = run_stages(stages)
+            loads[:, rows, :, index : index + 1] = run_stages(stages)
     return LoadDistribution(*loads)

@@ -1,6 +1,6 @@
 """Time to model: from the first node's start until the fleet serves saved, accurate models.
 
-A round is accurate if the models that devices served at its completion, without local correction,
+A round is accurate if the models that devices served at its completion, scored by themselves,
 are within 3% of the central reference for the fleet and within 10% for every true group. Its time
 is the later of its completion and of the moment when all of those models were reported saved.
 """
@@ -73,7 +73,7 @@ def measure_time_to_model(
         if not served:
             continue
         evaluation = evaluate_models(
-            fleet, settings, served, baselines=False, correction=False, max_devices=max_devices
+            fleet, settings, served, baselines=False, serving=False, max_devices=max_devices
         )
         ratios = reference.compute_ratios(evaluation)
         rounds.append(

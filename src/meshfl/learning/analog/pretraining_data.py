@@ -18,8 +18,8 @@ from meshfl.learning.analog.windows import count_history_columns
 from meshfl.learning.arrays import Floats
 from meshfl.learning.calendar import build_calendar
 from meshfl.learning.codec import Parameters
-from meshfl.learning.forecaster import round_readings
 from meshfl.learning.linear import LinearModel
+from meshfl.learning.rounding import round_readings
 from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import DAY_SECONDS, SeriesBatch

@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 
 from meshfl.client import schema
-from meshfl.learning.serving import Forecast, get_fit_phase
+from meshfl.learning.serving import Forecast
 from meshfl.learning.stages import Result, Stages
 from meshfl.node.assembly import Node
 from meshfl.node.http import views
@@ -22,12 +22,12 @@ from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 
 # A listing's batches grow until their longest stage takes this long, which a request may wait.
-MAX_STAGE_SECONDS = 0.008
-# A batch with many fits can outlast a client's timeout, which is 5 s by default.
+MAX_STAGE_SECONDS = 0.012
+# Behind training and other listings, a batch can outlast a client's timeout of 5 s.
 KEEPALIVE_SECONDS = 0.5
 # Shorter stages run together, since letting the node run costs about 0.1 ms.
 MIN_TURN_SECONDS = 0.003
-# A batch has a fixed cost of ten forecasts, and takes about 0.1 MB per device.
+# A batch has a fixed cost of a few forecasts, and takes about 0.1 MB per device.
 MAX_BATCH_SIZE = 96
 
 _Devices = list[tuple[DeviceSpec, DeviceStatus]]
@@ -78,7 +78,7 @@ class ForecastHandlers:
         return response
 
     async def _group_devices(self) -> dict[tuple[PacedWorkload, bytes | None], _Devices]:
-        """Return the devices by their model, in the order of their fits.
+        """Return the devices by their model.
 
         A new horizon or model replaces the workload, so each model stays with one that decodes it.
         """
@@ -88,8 +88,6 @@ class ForecastHandlers:
             for spec in specs:
                 status = self._node.get_status(spec)
                 groups[workload, _select_model(status)].append((spec, status))
-        for devices in groups.values():
-            devices.sort(key=lambda pair: get_fit_phase(pair[0].index))
         return groups
 
     async def _forecast_batch(
@@ -106,7 +104,7 @@ class ForecastHandlers:
         return bodies, stage_seconds
 
     async def _run_stages(self, stages: Stages[Result]) -> tuple[Result, float]:
-        """Return the result, and the CPU seconds of the longest stage other than a fit.
+        """Return the result, and the CPU seconds of the longest stage.
 
         Wall time would include preemption, which smaller batches do not shorten.
         """
@@ -117,8 +115,8 @@ class ForecastHandlers:
             while time.monotonic() < deadline:
                 start_time = time.thread_time()
                 try:
-                    if next(stages) == "batch":
-                        longest_seconds = max(longest_seconds, time.thread_time() - start_time)
+                    next(stages)
+                    longest_seconds = max(longest_seconds, time.thread_time() - start_time)
                 except StopIteration as stop:
                     return stop.value, max(longest_seconds, time.thread_time() - start_time)
 
