@@ -90,6 +90,14 @@ def test_a_repeated_header_with_another_load_column_is_refused(tmp_path):
         read_lines(tmp_path, [*lines[:4], b"timestamp,load_w\n", *lines[4:]])
 
 
+def test_a_header_that_continues_a_cut_load_is_a_damaged_line(tmp_path):
+    header, *rows = (
+        b",".join(line.strip().split(b",")[::-1]) + b"\n" for line in format_lines("plain")
+    )
+    loads, report = read_lines(tmp_path, [header, *rows[:3], rows[3][:5], header, *rows[4:]])
+    assert loads == LOADS[:3] + LOADS[4:] and report.startswith("line 5 (")
+
+
 def test_a_checkpoint_keeps_the_report(tmp_path, monkeypatch):
     monkeypatch.setattr(history_cache, "MIN_CACHED_READINGS", 1)
     lines = format_lines("plain")

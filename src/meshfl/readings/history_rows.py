@@ -71,9 +71,12 @@ def parse_history_rows(table: TableFile, columns: list[int], block: LineBlock) -
         )
     for row in np.flatnonzero(is_invalid_time).tolist():
         problems[line_indexes[row]] = TIMESTAMP_PROBLEM
-        if normalize_name(timestamp_cells[row].as_py()) == "timestamp":
+        load_name = load_cells[row].as_py()
+        is_header = normalize_name(timestamp_cells[row].as_py()) == "timestamp"
+        # A header can continue a row that was cut in its load.
+        if is_header and not normalize_name(load_name)[:1].isdigit():
             del problems[line_indexes[row]]
-            _check_repeated_header(table, block, line_indexes[row], load_cells[row].as_py())
+            _check_repeated_header(table, block, line_indexes[row], load_name)
     is_intact = has_timestamp & ~is_invalid_load
     is_terminated = block.content.endswith(LINE_ENDINGS)
     if not is_terminated and is_intact.any() and _may_be_truncated(table, columns, block):
