@@ -1,9 +1,12 @@
 """`meshfl fleet`, through one gateway of a fleet of real nodes."""
 
+import sys
+
 import pytest
 
 from meshfl import api
 from meshfl.admin.recovery import recover_fleet
+from meshfl.admin.settings import read_changed_settings
 from meshfl.protocol.policy import SETTING_LIMITS
 from tests.support.commands import run_command
 from tests.support.running_fleet import find_proposer
@@ -116,6 +119,10 @@ def test_a_model_that_the_nodes_cannot_import_is_refused_and_a_later_change_appl
     fleet.wait_for_new_version(0, 1, 2)
     wait_for_forecasts(fleet, lambda forecast: forecast.serving.cluster_id in cluster_ids)
     assert "Refused change: 12 of 12" in run_command("status", "--state", fleet.state).output
+    # The refused model is no part of later changes, so the operator may remove it.
+    monkeypatch.setitem(sys.modules, "operator_only", None)
+    api.set_settings(fleet.state, {"gossip_steps": 1}, wait_seconds=0)
+    assert read_changed_settings(fleet.state) == {"gossip_steps": 1}
     control_fleet(fleet, "set", "model=linear", "horizon=2")
     wait_for_forecasts(fleet, lambda forecast: len(forecast.load_kw) == 2)
     fleet.wait_for_new_version(0, 1, 2)

@@ -70,7 +70,7 @@ def set_settings(
     check_limits(values)
 
     def build_directive(fleet: FleetInfo, registry: "Registry") -> Directive:
-        policy = _build_policy(registry)
+        policy = _build_policy(registry, fleet)
         old = policy.override_settings(registry.nodes[0].config.settings)
         (check_new_model if restarts_training(old, values) else load_model)(replace(old, **values))
         # A gateway that lags, or has a blank disk, does not know of every freeze.
@@ -199,14 +199,16 @@ def start_fleet(
     return _issue_directive(Path(state_directory), build_directive, **arguments)
 
 
-def _build_policy(registry: "Registry") -> Policy:
-    """Predict the policy after all directives so far, whether or not they are in effect yet."""
+def _build_policy(registry: "Registry", fleet: FleetInfo) -> Policy:
+    """Predict the policy after all directives so far. Only `fleet` shows which were refused."""
     policy, settings = DEFAULT_POLICY, registry.nodes[0].config.settings
     for sequence, linked in registry.build_change_log().directives.items():
         # The clusters are not known here. In a frozen fleet, take the resumed ones to be all.
         cluster_ids = policy.freeze_exceptions
         renamed = resolve_directive(linked, cluster_ids)
         policy = policy.apply_directive(sequence, renamed, settings, cluster_ids, 0)
+        if sequence < fleet.applied_change_count:
+            policy = replace(policy, settings=tuple(fleet.changed_settings.items()))
     return policy
 
 
@@ -235,10 +237,12 @@ def _issue_directive(
         if not change.gateways:
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
         client = FleetClient([gateway.client for gateway in change.gateways])
-        directive = build_directive(client.get_fleet(), change.state.registry)
+        previous = client.get_fleet()
+        directive = build_directive(previous, change.state.registry)
         issue_change(change.state, lambda sequence: PolicyChange(sequence, directive))
         change.state.save_registry()
-    write_changed_settings(state_directory, dict(_build_policy(change.state.registry).settings))
+    predicted = _build_policy(change.state.registry, previous)
+    write_changed_settings(state_directory, dict(predicted.settings))
     if not change.published_urls:
         raise MeshflError(
             "the change is signed and may take effect, but no node confirmed that it is stored; "
