@@ -20,4 +20,16 @@ The proposer refuses if half of the answering devices failed, or if a cluster ha
 therefore does not block a fleet, as before. The record holds the reason, so the command, `status` and later proposers all see one outcome.
 The refusal of a change that would replace frozen models uses the same field.
 
-If several changes of the model are pending in one epoch, their result is tried once, and a failure refuses them all.
+## What failed at first
+
+| First design | Failure | Now |
+|---|---|---|
+| Several pending changes were tried as one result | A missing model and then `model=linear` ended every chain. A sound change was refused with an earlier one | An epoch applies one such change |
+| The trial caught `Exception` | `sys.exit` in the model stopped all 3 nodes, and again after each restart | It catches `SystemExit` too, as do training and the solve |
+| The trial relied on the served forecast | That falls back to a local forecast after an exception, and clips NaN | It also calls the model directly |
+| The module stayed imported | A corrected module was refused until its nodes restarted | The trial removes it from `sys.modules` |
+
+## Limits
+
+The trial runs in the node's process, so a model that hangs or crashes the interpreter stops each node that tries it.
+`meshfl recover` applies a pending change without a trial.

@@ -22,7 +22,9 @@ FLEET = LightFleet(100, 5, 3)
     [
         (LightAggregation, "build_candidate", ValueError),
         (LightAggregation, "build_candidate", ZeroDivisionError),
+        (LightAggregation, "build_candidate", SystemExit),
         (LightWorkload, "compute_updates", RuntimeError),
+        (LightWorkload, "compute_updates", SystemExit),
         (LightWorkload, "score_models", IndexError),
     ],
 )

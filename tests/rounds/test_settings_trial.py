@@ -1,7 +1,11 @@
 """A change of settings that the fleet cannot run is refused before it ends any chain."""
 
+import sys
+
+import numpy as np
 import pytest
 
+from examples.custom_model import TrendModel
 from meshfl.errors import InputError
 from meshfl.learning.registry import BUILT_IN_MODELS
 from meshfl.learning.trial import run_trial
@@ -54,6 +58,24 @@ def test_a_model_that_most_nodes_lack_is_refused_until_they_have_it(profile, fau
     check_promises(simulation)
 
 
+@pytest.mark.parametrize("values", [(("model", "linear"),), (("holidays", "DE"),)])
+def test_each_pending_change_has_its_own_trial(values):
+    def fail_custom_model(settings):
+        if settings.model == "custom:Model":
+            raise_import_error(settings)
+
+    with start_simulation(LightFleet(20, 5, 1)) as simulation:
+        run_to_round(simulation, 3)
+        cluster_ids = list_served_clusters(simulation)
+        set_trial(simulation, range(5), fail_custom_model)
+        simulation.issue_directive(0, NEW_MODEL)
+        simulation.issue_directive(1, SetSettings(values))
+        simulation.run_for(5)
+        policy = get_newest_epoch(simulation).record.policy
+        assert (policy.change_count, policy.settings) == (2, values)
+        assert list_served_clusters(simulation) == cluster_ids
+
+
 @pytest.mark.parametrize(("group_count", "is_refused"), [(1, False), (2, True)])
 def test_a_minority_of_the_fleet_refuses_only_if_a_cluster_needs_it(
     monkeypatch, group_count, is_refused
@@ -86,3 +108,43 @@ def test_a_model_that_loads_but_cannot_train_fails_its_trial(monkeypatch, tmp_pa
     model = "tests.rounds.faulty_models:FailingSolveModel"
     with pytest.raises(InputError, match="raised ValueError in a trial round"):
         run_trial(FleetSettings(fleet_id="fleet", model=model))
+
+
+def raise_error(*_):
+    raise ValueError
+
+
+def exit_process(*_):
+    sys.exit("no accelerator")
+
+
+def predict_nan(model, parameters, window, origin_count):
+    return np.nan * model.predict_loads(parameters, window)[:, :, -origin_count:]
+
+
+@pytest.mark.parametrize(
+    ("method_name", "method"),
+    [
+        ("compute_updates", exit_process),
+        ("refine_updates", raise_error),
+        ("blend_parameters", raise_error),
+        ("predict_newest_loads", raise_error),
+        ("predict_newest_loads", predict_nan),
+    ],
+)
+def test_a_fault_in_any_method_fails_the_trial(monkeypatch, method_name, method):
+    monkeypatch.setattr(TrendModel, method_name, method)
+    model = "examples.custom_model:TrendModel"
+    with pytest.raises(InputError, match="in a trial round"):
+        run_trial(FleetSettings(fleet_id="fleet", model=model, gossip_steps=1))
+
+
+def test_a_corrected_module_passes_the_next_trial(monkeypatch, tmp_path):
+    monkeypatch.syspath_prepend(tmp_path)
+    path, source = tmp_path / "corrected.py", "from examples.custom_model import TrendModel"
+    settings = FleetSettings(fleet_id="fleet", model="corrected:Model")
+    path.write_text(source)
+    with pytest.raises(InputError, match="must define Model"):
+        run_trial(settings)
+    path.write_text(f"{source} as Model")
+    assert run_trial(settings) is None

@@ -6,7 +6,13 @@ from itertools import islice
 from typing import Any
 
 from meshfl.protocol.effects import Job, ScoreJob, SignatureJob, UpdateJob
-from meshfl.protocol.workload import JobError, Workload, describe_error, format_traceback
+from meshfl.protocol.workload import (
+    MODEL_ERRORS,
+    JobError,
+    Workload,
+    describe_error,
+    format_traceback,
+)
 
 Callback = Callable[[Any], None]
 
@@ -88,7 +94,7 @@ class JobQueue:
         errors = self._errors[type(job)]
         try:
             results = self._run_job(job, devices, operands)
-        except Exception as error:
+        except MODEL_ERRORS as error:
             if len(devices) == 1:
                 return [self._record_error(job, devices[0], error)]
         else:
@@ -101,7 +107,7 @@ class JobQueue:
             *self._isolate_errors(job, devices[middle:], operands[middle:]),
         ]
 
-    def _record_error(self, job: Job, index: int, error: Exception) -> JobError:
+    def _record_error(self, job: Job, index: int, error: BaseException) -> JobError:
         description = f"{_JOB_NAMES[type(job)]} raised {describe_error(error)}"
         errors = self._errors[type(job)]
         if description not in errors.values():

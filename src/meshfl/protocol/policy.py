@@ -177,7 +177,7 @@ class Policy(Struct, frozen=True, array_like=True):
             self, change_count=sequence + 1, chain_hash=linked.chain_hash, term=linked.term
         )
         match directive := linked.directive:
-            case SetSettings(values) if trial_refusal and TRIED_SETTINGS & dict(values).keys():
+            case SetSettings() if trial_refusal and names_tried_setting(directive):
                 return replace(policy, refusal=trial_refusal)
             case SetSettings(values):
                 policy = replace(policy, refusal="")
@@ -247,6 +247,12 @@ DEFAULT_POLICY = Policy()
 
 def restarts_training(settings: FleetSettings, values: Mapping[str, object]) -> bool:
     return any(values[name] != getattr(settings, name) for name in values.keys() & MODEL_SETTINGS)
+
+
+def names_tried_setting(directive: Directive) -> bool:
+    return isinstance(directive, SetSettings) and not TRIED_SETTINGS.isdisjoint(
+        dict(directive.values)
+    )
 
 
 def select_trial_settings(current: Policy, planned: Policy) -> SettingValues:

@@ -19,6 +19,8 @@ from meshfl.protocol.settings import FleetSettings
 
 # Two lines of a terminal. A description can travel to every device in each round.
 MAX_ERROR_LENGTH = 160
+# What a model's code may raise. A call of sys.exit in it must not stop every node of the fleet.
+MODEL_ERRORS = (Exception, SystemExit)
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,14 +34,14 @@ class ModelUnavailableError(Exception):
     """A node cannot load the fleet's model. The message precedes any use of readings."""
 
 
-def describe_error(error: Exception) -> str:
+def describe_error(error: BaseException) -> str:
     """Return only the type of `error`: a model's or a library's message can quote readings."""
     if type(error) is ModelUnavailableError:
         return f"{type(error).__name__}: {' '.join(str(error).split())}"[:MAX_ERROR_LENGTH]
     return type(error).__name__[:MAX_ERROR_LENGTH]
 
 
-def format_traceback(error: Exception) -> str:
+def format_traceback(error: BaseException) -> str:
     """Return the frames and the description of `error` for a log, which `exc_info` would quote."""
     return "".join(traceback.format_tb(error.__traceback__)) + describe_error(error)
 

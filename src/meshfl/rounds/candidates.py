@@ -7,7 +7,13 @@ from typing import NamedTuple
 
 from meshfl.consensus.majority import count_required_members
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
-from meshfl.protocol.workload import Aggregation, Platform, describe_error, format_traceback
+from meshfl.protocol.workload import (
+    MODEL_ERRORS,
+    Aggregation,
+    Platform,
+    describe_error,
+    format_traceback,
+)
 from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.selection import CandidateSet
@@ -123,7 +129,7 @@ def _contain_errors(candidate_set: CandidateSet) -> Iterator[None]:
     """Let an exception in the model's code cost only this cluster its round."""
     try:
         yield
-    except Exception as error:
+    except MODEL_ERRORS as error:
         cluster_id = candidate_set.entry.head.cluster_id
         _logger.error("the model failed on cluster %s\n%s", cluster_id, format_traceback(error))
         candidate_set.candidates, candidate_set.has_failed = [], True
