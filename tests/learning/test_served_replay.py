@@ -46,10 +46,12 @@ def test_a_replayed_forecast_uses_no_later_reading(horizon):
     np.testing.assert_array_equal(*forecasts)
 
 
-@pytest.mark.parametrize("step_count", [1, 191, 192, 1000, 30 * 96])
-def test_the_replay_equals_what_a_node_serves(step_count):
-    loads = generate_appliance_loads(3, 30)
+def test_the_replay_equals_what_a_node_serves():
+    loads, origins = generate_appliance_loads(3, 32), [1, 190, 191, 250, 1000, 1001, 32 * 96 - 1]
     model = train_model(create_workload(create_buffer(loads)), range(3), 4)
-    served = create_workload(create_buffer(loads[:, :step_count])).compute_forecast(0, model)
-    expected = [served.load_kw, served.median_kw, served.lower_kw, served.upper_kw]
-    assert replay_loads(loads, [step_count - 1], model)[:, 0, :, 0].tolist() == expected
+    loads[1, 2:100] = np.nan
+    replayed = replay_loads(loads, origins, model).transpose(3, 1, 0, 2)
+    for origin, actual in zip(origins, replayed.tolist(), strict=True):
+        workload = create_workload(create_buffer(loads[:, : origin + 1]))
+        served = workload.compute_forecasts(range(3), model)
+        assert actual == [[f.load_kw, f.median_kw, f.lower_kw, f.upper_kw] for f in served]

@@ -10,11 +10,14 @@ from meshfl.learning.arrays import Floats
 from meshfl.learning.forecaster import LoadDistribution
 
 
-def blend_origins(
-    earlier_loads: LoadDistribution, later_loads: LoadDistribution, fractions: Floats
-) -> LoadDistribution:
-    """Merge consecutive origins into the later, whose step is complete by `fractions` [device]."""
-    earlier, later = np.array([earlier_loads, later_loads])[..., 0]
+def blend_origins(loads: LoadDistribution, fractions: Floats) -> LoadDistribution:
+    """Merge two consecutive origins into the later, whose step is complete by `fractions` [device].
+
+    `loads` with a single origin is returned as it is.
+    """
+    if loads.median.shape[2] == 1:
+        return loads
+    earlier, later = np.moveaxis(np.array(loads), 3, 0)
     # The earlier forecast lacks the last target, so it continues with the later median's change.
     last = earlier[..., -1:] + later[1, :, -1:] - later[1, :, -2:][:, :1]
     ends = np.array([earlier[..., -1:], later[..., -1:]])

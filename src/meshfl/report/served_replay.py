@@ -1,5 +1,6 @@
 """Replays the serving path at past origins, with no reading after each origin."""
 
+from collections import defaultdict
 from dataclasses import replace
 
 import numpy as np
@@ -13,8 +14,10 @@ from meshfl.learning.forecaster import (
     forecast_loads,
 )
 from meshfl.learning.stages import run_stages
-from meshfl.learning.window import slice_batch
 from meshfl.readings.series import SeriesBatch
+
+# Devices times origins per call. A call has the fixed cost of a few forecasts.
+_BATCH_FORECAST_COUNT = 96
 
 
 def replay_served_loads(
@@ -23,18 +26,26 @@ def replay_served_loads(
     """Return the forecasts in kW from the columns `origins` of `series`."""
     step_count = count_window_steps(series.step_seconds)
     values = np.pad(series.values, [(0, 0), (step_count - 1, 0)], constant_values=np.nan)
-    padded = replace(series, values=values, first_step=series.first_step - step_count + 1)
+    first_step = series.first_step - step_count + 1
+    # By the bytes of a mask of the new sensors, the indexes of the origins that have it.
+    groups = defaultdict(list)
+    for index, origin in enumerate(origins):
+        is_new_sensor = find_new_sensors(values[:, origin:][:, :step_count], series.step_seconds)
+        groups[is_new_sensor.tobytes()].append(index)
     loads = np.empty((len(LoadDistribution._fields), len(values), horizon, len(origins)), "float32")
-    for index, origin in enumerate(origins.tolist()):
-        batch = slice_batch(padded, slice(None), origin, origin + step_count)
-        is_new_sensor = find_new_sensors(batch.values, batch.step_seconds)
-        for is_new in set(is_new_sensor.tolist()):
-            rows = is_new_sensor == is_new
-            stages = forecast_loads(
-                replace(batch, values=batch.values[rows]),
-                horizon,
-                None if is_new else forecaster,
-                is_new=is_new,
-            )
-            loads[:, rows, :, index : index + 1] = run_stages(stages)
+    for mask, indexes in groups.items():
+        for is_new in map(bool, set(mask)):
+            rows = np.flatnonzero(np.frombuffer(mask, np.bool_) == is_new)
+            part_count = min(-(-len(rows) * len(indexes) // _BATCH_FORECAST_COUNT), len(indexes))
+            for part in np.array_split(indexes, part_count):
+                start, stop = origins[part].min(), origins[part].max() + step_count
+                batch = replace(
+                    series, values=values[rows, start:stop], first_step=first_step + int(start)
+                )
+                columns = (origins[part] - start + step_count - 1).tolist()
+                stages = forecast_loads(
+                    batch, columns, horizon, None if is_new else forecaster, is_new=is_new
+                )
+                results = np.array(run_stages(stages))
+                loads[:, rows[:, None], :, part] = results.transpose(1, 3, 0, 2)
     return LoadDistribution(*loads)
