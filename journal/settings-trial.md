@@ -28,8 +28,8 @@ The refusal of a change that would replace frozen models uses the same field.
 | The trial caught `Exception` | `sys.exit` in the model stopped all 3 nodes, and again after each restart | It catches `SystemExit` too, as do training and the solve |
 | The trial relied on the served forecast | That falls back to a local forecast after an exception, and clips NaN | It also calls the model directly |
 | The module stayed imported | A corrected module was refused until its nodes restarted | The trial removes it from `sys.modules` |
+| `meshfl recover` applied every pending change | It dropped all models for a change that no node could run | It leaves a change of `model` or `horizon` to the proposer |
 
 ## Limits
 
 The trial runs in the node's process, so a model that hangs or crashes the interpreter stops each node that tries it.
-`meshfl recover` applies a pending change without a trial.

@@ -123,6 +123,26 @@ def test_a_freeze_after_a_lost_horizon_change_waits_for_a_model(create_fleet, re
     wait_until(lambda: any(device.serving for device in client.list_devices()), 30)
 
 
+def test_a_pending_model_that_no_node_has_keeps_the_recovered_model(
+    create_fleet, tmp_path, monkeypatch
+):
+    (tmp_path / "operator_only.py").write_text("from meshfl.learning.mlp import MlpModel")
+    monkeypatch.syspath_prepend(tmp_path)
+    fleet = create_fleet(9, 3)
+    fleet.start_all()
+    fleet.kill_nodes(1, 2)
+    assert (
+        api.set_settings(fleet.state, {"model": "operator_only:MlpModel"}, wait_seconds=0) is None
+    )
+    fleet.kill_nodes(0)
+    [cluster] = run_json("recover", "--state", fleet.state)["clusters"]
+    assert cluster["source_version"] is not None
+    fleet.start_all()
+    info = fleet.get_client(0).get_fleet()
+    assert "9 devices cannot run" in info.refusal and not info.changed_settings
+    assert [c.cluster_id for c in info.clusters] == [cluster["cluster_id"]]
+
+
 def wait_for_frozen_model(fleet, node):
     api.set_frozen(fleet.state, True)
     client = fleet.get_client(node)

@@ -18,14 +18,18 @@ def recover_policy(
     policy = previous.record.policy
     for sequence, linked in policy.list_pending(directives):
         is_freeze = isinstance(linked.directive, SetFrozen) and linked.directive.is_frozen
-        if is_freeze and _has_only_empty_chains(previous, policy):
+        if is_freeze and _has_only_empty_chains(previous):
             # The proposer applies this and the later directives after the first new models.
             break
         # A lost epoch may have renamed the clusters.
         renamed = resolve_directive(linked, previous.cluster_indexes)
-        policy = policy.apply_directive(
+        successor = policy.apply_directive(
             sequence, renamed, settings, previous.cluster_indexes, first_epoch
         )
+        if successor.min_version != policy.min_version:
+            # The chains end only after a trial, so the proposer applies this and the later ones.
+            break
+        policy = successor
     return policy
 
 
@@ -42,9 +46,7 @@ def list_rollback_versions(
     return versions
 
 
-def _has_only_empty_chains(previous: Epoch, policy: Policy) -> bool:
-    """Return whether `policy` restarted the chains, and `previous` has no model since then."""
-    record = previous.record
-    if policy.min_version != record.policy.min_version:
-        return True
-    return policy.min_version > 0 and not any(entry.head.model_hash for entry in record.clusters)
+def _has_only_empty_chains(epoch: Epoch) -> bool:
+    """Return whether a directive restarted the chains, and `epoch` has no model since then."""
+    record = epoch.record
+    return record.policy.min_version > 0 and not any(e.head.model_hash for e in record.clusters)

@@ -272,8 +272,6 @@ def build_first_epoch(
 ) -> tuple[Epoch, list[bytes], list[RecoveredCluster]]:
     """Keep the assignment rule, and begin each cluster's new chain at its newest model."""
     partition = rename_clusters(previous.partition, format_cluster_prefix(generation))
-    # Otherwise a lost epoch has changed the horizon or the model.
-    keeps_models = policy.min_version == previous.record.policy.min_version
     generations = operator.registry.generations
     directives = operator.registry.build_change_log().directives
     entries, models, clusters = [], [], []
@@ -283,9 +281,7 @@ def build_first_epoch(
     for cluster_index, cluster_id in enumerate(cluster_ids):
         head = previous.record.clusters[cluster_index].head
         source_version, model_hash = None, b""
-        if keeps_models and (
-            source := select_source(head, policy, survivors, generations, directives)
-        ):
+        if source := select_source(head, policy, survivors, generations, directives):
             source_version, model = source
             model_hash = compute_hash(model)
             models.append(model)
