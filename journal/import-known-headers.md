@@ -37,6 +37,13 @@ end labels and says nothing of them, so it needs `--interval-label` unprompted. 
 titles with a statement, the first word list missed 20, such as `Gain: 10` and `London time`. Most were then added, so
 other misses are likely.
 
+**Independent check.** Of 1,492 model-written files with known loads, most of them written to find misses, 196
+were imported wrongly with exit code 0. The largest groups had no word in common: sheet names, cover sheets, tables of
+metadata, and columns of codes. The first three are now compared like titles. For codes, no word list works
+(`Q` with `A` and `N`), so `code_columns.py` refuses by structure: short unknown codes that vary within one series,
+or a cell whose rows all hold one placeholder. Refusing every short code was not built, since regions and
+tariff groups are short codes too, but constant per meter. Unlisted words remain the limit of a word list.
+
 **Damage.** A line is repaired only if a power loss explains it: NUL bytes, the start of a row before a whole row,
 a rare short row, or the header. Skipping every invalid line, as a node does, would also have skipped `1,5` with an
 unquoted decimal comma, and a second header in MW.

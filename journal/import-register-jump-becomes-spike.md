@@ -14,5 +14,9 @@ totals is right for both. A wrong gap loses one reading, whereas a wrong load sp
 change above 50 kW and above 10 times every other load is therefore a reported gap. Pulses that recur more
 than 3 times, or that last two intervals, remain load.
 
+An independent test confirmed both errors of that rule. It dropped 4 of 7 real profiles' peaks, such as one
+15-minute charge at 150 kW above a base of 0.3 kW, and kept jumps of 10 kWh in a house and two jumps in adjacent
+intervals. Only the user knows the connection's capacity, so `--max-load-kw` replaces the rule with that limit.
+
 **Test.** `test_a_jump_of_a_register_is_a_gap` and
 `test_pulses_and_coarse_steps_of_a_register_are_load` in `tests/readings/test_import_exact_names.py`.

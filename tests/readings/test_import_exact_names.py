@@ -174,3 +174,19 @@ def test_jumps_of_different_sizes_are_gaps_and_are_reported(tmp_path):
 def test_pulses_and_coarse_steps_of_a_register_are_load(tmp_path, loads):
     totals = 5000 + np.cumsum([0, *loads])
     assert import_loads(tmp_path, build_hours("kWh", totals), "--register-totals") == loads
+
+
+@pytest.mark.parametrize(
+    ("changes", "max_load_kw"),
+    [
+        ([1] * 9 + [60, 1], 60),
+        ([1] * 9 + [500, 1], 600),
+        ([0] * 9 + [1000, 0], 1000),
+        ([1] * 9 + [40, 1], 20),
+        ([1] * 9 + [9000, 9000, 1], 20),
+    ],
+)
+def test_the_maximum_load_separates_pulses_from_jumps(tmp_path, changes, max_load_kw):
+    text = build_hours("kWh", 5000 + np.cumsum([0, *changes]))
+    loads = import_loads(tmp_path, text, f"--register-totals --max-load-kw {max_load_kw}")
+    assert loads == [change for change in changes if change <= max_load_kw]

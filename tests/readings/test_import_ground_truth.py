@@ -49,6 +49,12 @@ def test_a_flag_must_name_a_column_of_every_file(tmp_path, flag):
         import_tables(tmp_path, texts, f"{flag} 'Export (kW)'")
 
 
+def test_a_channel_column_must_be_in_every_file(tmp_path):
+    texts = [build_hours("Meter,Team,kW", ["a,Import,3"]), build_hours("Meter,kW", ["b,3"])]
+    with pytest.raises(InputError, match=r"no column 'Team'.*--channel-column"):
+        import_tables(tmp_path, texts, "--channel-column Team")
+
+
 def test_a_subtracted_column_does_not_drop_a_file_of_net_load(tmp_path):
     texts = [
         build_table("Meter,load_kw", [(-60, "a,2")]),

@@ -6,8 +6,9 @@ import shlex
 import pytest
 
 from meshfl.errors import InputError
-from tests.readings.exports import UTC, ZURICH, build_rows, import_csv
+from tests.readings.exports import UTC, ZURICH, build_rows, import_csv, import_file
 from tests.readings.test_import_evidence import START, build_hours, build_table, import_loads
+from tests.readings.test_import_formats import write_workbook
 
 TABLES = {
     "long": (build_hours("Meter,kW", ["a,3"]), [3]),
@@ -70,6 +71,7 @@ def test_a_flag_that_selects_values_does_not_dismiss_a_title(tmp_path, flags):
         *("Generated on 2025-01-20", "# Exported: 20.01.2025 08:15", "Meter data export"),
         *("Created at 2025-01-20T08:15:00Z", "Period: 1/5/2025 - 30/5/2025", "Multiplier: 1"),
         *("Direction: Import", "Time zone: Europe/Zurich", "West End, 12 W Main St", "Tariff,A"),
+        *("British Gas", "100 W Main St", "Version 2.1.0", "Report generated on 2025-01-20"),
     ],
 )
 @pytest.mark.parametrize("change_case", [str, str.lower])
@@ -213,7 +215,77 @@ def test_the_unit_flag_leaves_the_different_units_of_one_file(tmp_path):
     assert import_loads(tmp_path, text, "--unit kW") == [3, 2000]
 
 
-@pytest.mark.parametrize("flags", ["--scale 0", "--scale -1", "--scale nan", "--missing-mark F"])
+@pytest.mark.parametrize(
+    "flags", ["--scale 0", "--scale -1", "--scale nan", "--missing-mark F", "--max-load-kw 5"]
+)
 def test_an_invalid_flag_value_is_refused(tmp_path, flags):
     with pytest.raises(InputError, match=flags.split()[0]):
         import_csv(tmp_path, TABLES["long"][0], f"{UTC} {flags}")
+
+
+@pytest.mark.parametrize("selection", ["", "--sheet Data"])
+@pytest.mark.parametrize(
+    ("cover", "flags", "load"),
+    [
+        ([["Direction", "Feed-in"]], "--direction export", -3),
+        ([["Unit", "MW"]], "--unit MW", 3000),
+        ([["Meter", "CT"], ["a", 40]], "--scale 40", 120),
+    ],
+)
+def test_a_cover_sheet_is_checked_like_a_title(tmp_path, cover, flags, load, selection):
+    rows = [["Time", "Value"], ["2024-02-20 00:00", 3]]
+    path = write_workbook(tmp_path / "a.xlsx", {"Data": rows, "Info": cover})
+    with pytest.raises(InputError, match=flags.split()[0]):
+        import_file(path, f"{UTC} {selection}")
+    assert import_file(path, f"{UTC} {selection} {flags}") == build_rows("a", START, 15, [load])
+
+
+def test_a_sheet_name_is_checked_unless_it_names_a_meter(tmp_path):
+    rows = [["Time", "kW"], ["2024-02-20 00:00", 3]]
+    cover = [["Unit", "kW"], ["Interval", 10]]
+    path = write_workbook(tmp_path / "a.xlsx", {"Info": cover, "Solar": rows})
+    with pytest.raises(InputError, match=r"says 'Solar'.*--direction"):
+        import_file(path, UTC)
+    assert import_file(path, f"{UTC} --direction export") == build_rows("a", START, 15, [-3])
+    assert import_file(path, f"{UTC} --meter-sheets") == build_rows("Solar", START, 15, [3])
+
+
+@pytest.mark.parametrize(
+    ("header", "usual", "mark", "value"),
+    [
+        ("Q", "A", "N", 7),
+        ("Kod", "CP", "CO", 7),
+        ("", "", "*", 7),
+        ("St", "0", "8", 0),
+        ("Info", "", "nema podataka", 99999),
+    ],
+)
+def test_a_column_of_unknown_codes_needs_a_flag(tmp_path, header, usual, mark, value):
+    rows = [f"a,3,{usual}", f"a,{value},{mark}", f"a,2,{usual}"]
+    text = build_hours(f"Meter,kW,{header}", rows)
+    check_refusal(tmp_path, text, repr(mark), "--missing-mark", "--channel-column")
+    assert import_loads(tmp_path, text, f"--missing-mark '{header}={mark}'") == [3, 2]
+    assert import_loads(tmp_path, text, f"--ignore-column '{header}'") == [3, value, 2]
+
+
+def test_codes_of_a_meter_or_a_tariff_change_nothing(tmp_path):
+    rows = [(0, "a,3,N,HT"), (0, "b,0,S,HT"), (60, "a,2,N,NT"), (60, "b,0,S,NT")]
+    assert import_loads(tmp_path, build_table("Meter,kW,Area,Band", rows)) == [3, 2, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("text", "quoted", "flag"),
+    [
+        ("Meter,CT\n4711,40\n" + build_hours("kW", [3]), "CT: 40", "--scale"),
+        (build_hours("Meter,kW,CT", ["a,3,40"]), "'40'", "--scale-column CT"),
+        (build_hours("Meter,kW,S", ["a,3,1", "a,2,-1"]), "1/-1", "--channel-column S"),
+        (build_hours("0.1 kW", [3]), "0.1 kW", "--scale"),
+        (build_hours("kW", [3]) + "CT 200:5\n", "CT 200:5", "--scale"),
+        (build_hours("kW,,Feed-in", ["3,,"]), "Feed-in", "--direction"),
+        ("-kW\n" + build_hours("Value", [3]), "-kW", "--unit"),
+        ("A\n" + build_hours("Value", [3]), "'A'", "--unit"),
+        ("Energy\n" + build_table("Value", [(0, 3), (15, 2)]), "names energy", "--unit"),
+    ],
+)
+def test_a_statement_outside_a_sentence_needs_a_flag(tmp_path, text, quoted, flag):
+    check_refusal(tmp_path, text, quoted, flag)

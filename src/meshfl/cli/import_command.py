@@ -69,6 +69,9 @@ def run_import(
             help="Whether values are a meter's running totals of energy.",
         ),
     ] = None,
+    max_load_kw: Annotated[
+        float | None, Option(help="Load above which a register's change is a jump, and a gap.")
+    ] = None,
     time_zone: Annotated[
         str | None, Option("--time-zone", "--timezone", help="IANA zone of the fleet.")
     ] = None,
@@ -118,6 +121,10 @@ def run_import(
         raise InputError(
             f"--scale must be positive, got {scale}; --direction export negates values"
         )
+    if max_load_kw is not None and not (register_totals and max_load_kw > 0):
+        raise InputError(
+            f"--max-load-kw must be positive and needs --register-totals, got {max_load_kw}"
+        )
     options = ImportOptions(
         device_column=device_column,
         timestamp_column=timestamp_column,
@@ -137,6 +144,7 @@ def run_import(
         scale=scale,
         scale_column=scale_column,
         has_register_totals=register_totals,
+        max_load_kw=max_load_kw,
         time_zone=time_zone,
         clock_zone=clock_zone,
         encoding=encoding,

@@ -211,7 +211,7 @@ class Cleaner:
             problem = "the values are not active power or energy; check --value-column"
         # kWh per hour equal kW.
         elif key.unit == MissingUnit.UNSTATED_ENERGY and (measure_lengths() != 3600).any():
-            problem = "the header names energy, but no unit"
+            problem = "a header or title names energy, but no unit"
         else:
             self._readings.add_note("No unit is named, so kW was assumed; pass --unit otherwise.")
             return Unit.KW
@@ -263,7 +263,9 @@ class Cleaner:
             meters[channel] = self._merge_duplicates(device_id, meter)
             if self._options.has_register_totals:
                 self._readings.add_note("Converted the increases of register totals to kW.")
-                meters[channel] = convert_totals(meters[channel], self._readings)
+                meters[channel] = convert_totals(
+                    meters[channel], self._options.max_load_kw, self._readings
+                )
         return net_channels(device_id, meters, self._options, self._readings)
 
     def _merge_duplicates(self, device_id: str, meter: Meter) -> Meter:

@@ -38,6 +38,10 @@ class Export(NamedTuple):
     default_device_id: str
     # The number of sheets in its workbook; 0 for a file of its own.
     sheet_count: int = 0
+    # Empty for a file of its own, and for a sheet that is named after its meter.
+    sheet_name: str = ""
+    # False for a sheet that --sheet omits.
+    is_selected: bool = True
 
 
 def unpack_exports(path: Path, options: ImportOptions, readings: RawReadings) -> Iterator[Export]:
@@ -113,7 +117,7 @@ def _convert_sheets(export: Export, options: ImportOptions, path: Path) -> Itera
                 f"{export.display_name}: --sheet {min(unknown)!r} is not among "
                 f"{workbook.sheet_names[:12]}"
             )
-        names = options.sheets or workbook.sheet_names
+        names = workbook.sheet_names
         for name in names:
             sheet = workbook.get_sheet_by_name(name, load_merged_cells=False)
             # With the empty area, a line number in an error is the sheet's row number.
@@ -122,8 +126,10 @@ def _convert_sheets(export: Export, options: ImportOptions, path: Path) -> Itera
             first_column = sheet.start[1] if sheet.start else 0
             with path.open("w", encoding="utf-8", newline="") as file:
                 csv.writer(file).writerows(map(_format_cell, row[first_column:]) for row in rows)
-            device_id = name if options.has_meter_sheets else export.default_device_id
-            yield Export(path, f"{export.display_name}, sheet {name!r}", device_id, len(names))
+            table = Export(path, f"{export.display_name}, sheet {name!r}", name, len(names))
+            if not options.has_meter_sheets:
+                table = table._replace(default_device_id=export.default_device_id, sheet_name=name)
+            yield table._replace(is_selected=name in (options.sheets or names))
     except CalamineError as error:
         raise InputError(f"{export.display_name} is not a readable workbook: {error}") from None
 

@@ -35,7 +35,7 @@ def _match_field(pattern: str) -> str:
     return rf"(?<=; )({pattern})(?=( [km]?wh?)? ;)"
 
 
-_SYMBOL = r"[km]?wh?"
+_SYMBOL = r"([km]wh?|wh|w(?![ ./-]*[^\W\d]))"
 _POWER_OF_TEN = r"(1([.' ]| ; )?0((\.|'| | ; )?0)*|0(\.| ; )0*1)(?![.\d])"
 _TIME = r"(time|interval|period|hour|stamp|label|zeit|horodat|pas\b|uur|tijd|hora|ora\b)"
 _WORDS = {
@@ -55,11 +55,13 @@ _WORDS = {
         r"vyrob\w+|pretok\w*|inmat\w+|innmat\w+|utmat\w+|overs[kc][ou][dt]+|sald|solgt|leveret",
         r"tuotanto|myynti|anto|betaplal\w*|visszatapl\w*|termeles|uretim|veris|livrat\w*|oddaja",
         r"\w*(экспорт|отдач|генерац|выработ|выдач|εξαγωγ|παραγωγ|売電|発電|逆潮|发电|上网|反向|발전)\w*",
-        r"(?<![^ ])-[aep]|[aep]-(?!\w)|(energy|load|power)-a|(?<![\d.])[246]?2\.\d\d?\.\d(?![\d.])",
+        r"(?<![^ ])-[aep]|[aep]-(?!\w)|(energy|load|power)-a",
+        r"(?<![\d.])[246]?2\.([4-9]|\d\d)\.\d(?![\d.])",
         r"(kwh?|energy|power|flow|active) (out|exp|rec|rcvd|gen|rev|neg)",
         r"(energy|power|kwh?) delivered|delivered (energy|power|by|to)|out \d|dir|i/e|d/r",
+        r"predaja|livrare|odvod|obis[ ;]*(1-\d+:)?2\.\d+",
         r"uitvoer|rendue?s?|vienti\w*|indf\w+|(channel|kanal|canal) ; (?!1 )\w\w?(?= ;)",
-        _match_field(r"flow|b\d|gg|exp|gen|rec|rcvd|rev|out|neg|prod|inj|ae|as|uit"),
+        _match_field(r"flow|b\d|e18|gg|exp|gen|rec|rcvd|rev|out|neg|prod|inj|ae|as|uit"),
     ),
     Topic.UNIT: (
         r"\w*(kwh|mwh|gwh|watt|kvar|mvar)\w*|[kmgtμ]w(hr|hrs|p|e|el|th|ac|dc|s|min)?|[tμhd]?whr?",
@@ -68,12 +70,16 @@ _WORDS = {
         rf"(?<=\w )m3|(?<=\w ; )m3|%|{_match_field('va')}|\w*(вт|вар|瓦|ワット)\w*",
         r"rea[ck]ti[vfe]\w*|reattiv\w|blind\w*|biern\w|jalov\w|apparent\w*|aparente|schein\w*",
         r"current|stromstarke|courant|corrient?e|corrente|intensi\w+|\w*spannung|tensi(on|one)",
-        r"(erd)?gas(?! works)\w*|gaz|temp(erat\w+)?|irradian\w+|humidity|frequenz",
+        r"k?cal|gcal|m?ah|cos ?(phi|φ)|°[cf]|(?<=; )r[+-](?= ;)",
+        r"(?<=; )ga[sz](?! works)\w*|(natural |erd)gas\w*|gas (usage|consum\w+|meter)",
+        r"temp(erat\w+)?|irradian\w+|humidity|frequenz",
         r"units?(?! \d)|uom|\w*einheit(en)?|unite|unidade?|unita|eenheid|enhe[td]",
         r"jednostka|yksikko|messgr(o|oe)(ss|ß)e|measurand|(?<=; )pu(?= ;)",
     ),
     Topic.SCALE: (
-        r"\w*(multipl|mnozn|wandler|ue?bersetz|[ck]onstant|[ck]oeffi[cz]i)\w*|mult|divi[ds]\w+",
+        r"\w*(multipl|mnozn|wandler|ue?bersetz|[ck]onstant|[ck]oeff?i[cz]i)\w*|mult|divi[ds]\w+",
+        r"\w*(коэффициент|множитель|倍率|乗率|배율)\w*|nasobitel|carpan|szorzo|rapport t[ct]",
+        r"((ct|vt|pt|tc) ;|(mf|kh|kt|const)( ;)?) ([2-9]|1\d)[\d.]*(?= ;)|(in|en) 1[.' ]?000(?= ;)",
         r"(?<!power )(?<!load )fac?t+(or|eur|ore)s?|(?!leistungs)\w*faktor|kerroin|przekladnia",
         r"scal(e|ed|ing|ar|er|a)|skal\w+|echelle|escala|ratios?|rapport de t\w+|relacion|exponent",
         r"thousands?\w*|millions?|hundred\w+|tenths?|tausend\w*|tsd|mio|milliers|miles de|migliaia",
@@ -95,12 +101,13 @@ _WORDS = {
         r"|european|prevailing) (\w+ )?time|heure d.(ete|hiver)|ora (solare|legale)|hora solar",
         r"(?<=; )(?!start|end|local|date|re|print|creat|total|sample|meas)\w+ time(?= ;)",
         r"heure locale \w+",
-        r"(?<=time ; )(eastern|central|mountain|pacific)|times? (are |is )?in (?!local)\w+",
+        r"(?<=time ; )mountain|times? (are |is )?in (?!local)\w+",
         r"(africa|america|asia|atlantic|australia|europe|indian|pacific|etc|us|canada)/\w+",
         r"[cemp][sd]t(?<!est)|[ecmp]pt|a[ecwk][sd]t|nz[sd]t|[ce]es?t(?<!cet)|mes?z|bst|jst|kst|hkt",
         r"hst|sgt|msk|sast|brt|wib|wita|pht|ict|pkt|myt|irst|trt|clt|nem time",
         r"(?-i:EST|CET|WES?T(?= ;)|MET|IST|A[SD]T|N[SD]T|[CEW]AT|ART)",
-        r"(times?|in)( ;)? ([cemp]t|est|cet|wet|ist|ast|z)(?= ;)",
+        r"(times?|in)( ;)? ([cemp]t|est|cet|wet|ist|ast|z|eastern|central|pacific)(?= ;)",
+        r"koordiniert\w*|(?<=; )(et|est|cet|[+-][01]\d[03]0)(?= ;)",
         r"\d:\d\d(\.\d+)? ?(z|\+\d\d:?\d\d)|t[\d:.]+-\d\d:\d\d|(?<=; )[+-]\d\d:\d\d(?= ;)",
     ),
     Topic.LABEL: (
@@ -138,7 +145,7 @@ _PATTERNS = {
     for topic, words in _WORDS.items()
 }
 # One letter is no cue, but two of these in one column are.
-_SIGN_CODE_PAIRS = ("ie", "dr", "fr", "cg", "cp", "io", "bl", "+-")
+_SIGN_CODE_PAIRS = ("ie", "dr", "fr", "cg", "cp", "io", "bl", "+-", ("1", "-1"))
 
 
 def normalize_text(text: str) -> str:

@@ -22,7 +22,7 @@ from meshfl.readings.importing.known_names import (
 )
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
-from meshfl.readings.tables import TableFile, is_blank, open_table, split_line
+from meshfl.readings.tables import MissingHeaderError, TableFile, is_blank, open_table, split_line
 
 # Distinct cells sampled per column: more than a day has intervals of 5 minutes.
 _SAMPLE_SIZE = 300
@@ -167,6 +167,15 @@ def open_export(export: Export, options: ImportOptions) -> tuple[TableFile, list
         elif not is_blank(line):
             titles.append(line.strip(",;|\t "))
     return replace(table, allows_short_rows=True), titles
+
+
+def has_header(export: Export) -> bool:
+    """Return whether `export` has a header with a timestamp column, even an invalid one."""
+    try:
+        open_export(export, ImportOptions())
+    except InputError as error:
+        return not isinstance(error, MissingHeaderError)
+    return True
 
 
 def _starts_table(

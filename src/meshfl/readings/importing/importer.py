@@ -1,6 +1,7 @@
 """Converts meter exports to a fleet directory."""
 
 import os
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -13,10 +14,12 @@ from meshfl.readings.files import write_fleet_file
 from meshfl.readings.fleet import FLEET_FILE_NAMES, create_fleet_directory
 from meshfl.readings.importing.cleaning import Cleaner
 from meshfl.readings.importing.containers import unpack_exports
+from meshfl.readings.importing.headers import has_header
 from meshfl.readings.importing.nem12 import Nem12Reader, find_nem12_delimiter
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.quality import ImportSummary, summarize_import
 from meshfl.readings.importing.records import RawReadings
+from meshfl.readings.importing.remarks import RemarkChecker
 from meshfl.readings.importing.table_reader import TableReader
 from meshfl.readings.sources import write_metadata
 from meshfl.readings.tables import MissingHeaderError, write_csv
@@ -82,10 +85,17 @@ def import_fleet(
 def _read_file(
     path: Path, scratch_directory: Path, options: ImportOptions, readings: RawReadings
 ) -> None:
-    """Read every table in `path`. Among several sheets, those without a header are skipped."""
+    """Read every table in `path`. A sheet without a header is a title of its workbook's tables."""
     table_count, unnamed_sheet_count = 0, 0
     empty_error = InputError(f"{path} holds no table")
+    # The sheets of one workbook share their `Export.path`.
+    cover_lines: defaultdict[Path, list[str]] = defaultdict(list)
+    sheet_checkers: list[tuple[Path, RemarkChecker]] = []
     for export in unpack_exports(path, options, readings):
+        if not export.is_selected:
+            if not has_header(export):
+                cover_lines[export.path] += export.path.read_text("utf-8").splitlines()
+            continue
         if delimiter := find_nem12_delimiter(export):
             Nem12Reader(export, options, readings).read_records(delimiter)
             table_count += 1
@@ -97,6 +107,7 @@ def _read_file(
                 raise
             if export.path.stat().st_size:
                 readings.add_finding(f"{export.display_name} skipped: it has no timestamp column")
+            cover_lines[export.path] += export.path.read_text("utf-8").splitlines()
             empty_error = error
             continue
         unnamed_sheet_count += bool(export.sheet_count) and not reader.has_meter_identifiers
@@ -106,8 +117,12 @@ def _read_file(
                 f"{path}: several sheets name no meter; pass --meter-sheets if each is a meter, "
                 "or --sheet for each sheet of one meter"
             )
-        reader.read_rows()
+        checker = reader.read_rows()
+        if export.sheet_count > 1:
+            sheet_checkers.append((export.path, checker))
         table_count += 1
+    for workbook_path, checker in sheet_checkers:
+        checker.check_cover(cover_lines[workbook_path])
     if not table_count:
         raise empty_error
 

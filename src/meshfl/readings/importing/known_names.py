@@ -44,6 +44,11 @@ INTERVAL_NAME = (
     "|quarter(hour)?|cuarto|(uhr)?zeit|tijd)(id|no|nr|number|start|end|ending|ofday)?"
 )
 CALENDAR_NAME = "year|month|day|week|weekday|dayofweek|index|row|record|unnamed0|"
+# A column that classifies the time of its row.
+PERIOD_NAME = (
+    "(tariff?|tou|rate)(name|code|type|period|band)?|season|holiday|weekend|day(type|name)|dow"
+    "|(wochen)?tag|jour(de)?(la)?(semaine)?|shift|am/?pm"
+)
 REMARK_NAME = "notes?|remarks?|comments?|events?(occurred)?"
 CHANNEL_NAME = (
     "consumptioncategory|channel|kanal|canal|obis(code|kennzahl)?|imp(ort)?/?exp(ort)?"
@@ -86,7 +91,7 @@ _QUALIFIERS = (
     "|strom|grid|netz|total|gesamt|interval|read|mess|actual|average|avg|mean|obis"
     "|cumulative|zae?hlerstand|meterstand)*"
 )
-_PART = (
+PART_NAME = (
     "(phase)?l[123]|phase[123abc]|(t|tariff?)[1-4]|(on|off|mid)?peak(rate)?|shoulder|day|night|dag"
     "|nacht|jour|nuit|ht|nt|hp|hc"
 )
@@ -121,7 +126,7 @@ _NEUTRAL_STATEMENT = (
 )
 # The file's creation, with exactly one date. The year has four digits, so a time is no second date.
 _CREATION_STATEMENT = re.compile(
-    r"(?i)\W*((exported|generated|created)( on| at)?|exportiert am|export vom)\W*"
+    r"(?i)\W*((report |file )?(exported|generated|created)( on| at)?|exportiert am|export vom)\W*"
     r"(\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4}|\d\d? [a-z]+ \d{4}|[a-z]+ \d\d?, \d{4})"
     r"([ T]\d\d?:\d\d(:\d\d)?( ?[ap]m)?(z| utc|\+\d\d:\d\d)?)?\W*"
 )
@@ -217,7 +222,7 @@ def _find_name(key: str) -> Quantity | None:
         (Direction.IMPORT, f"({_IMPORT})+"),
         (Direction.EXPORT, f"({_EXPORT})+"),
     ):
-        if match := re.fullmatch(f"{_QUALIFIERS}({name}){_QUALIFIERS}(?P<part>{_PART})?", key):
+        if match := re.fullmatch(f"{_QUALIFIERS}({name}){_QUALIFIERS}(?P<part>{PART_NAME})?", key):
             return Quantity(direction=direction, part=match["part"] or "")
     return None
 
@@ -261,7 +266,7 @@ def find_title_unit(line: str) -> Quantity | None:
     """Return the entry for a whole title line such as "Unit: kWh" or "Load profile in MW"."""
     # A row of units repeats its unit.
     text = " ".join(dict.fromkeys(re.split(r"[,;|\t]", line)))
-    text = re.sub(r"(?i)^\W*(alle? )?", "", text)
+    text = re.sub(r"(?i)^\W*(?<![-+])(alle? )?", "", fold_text(text))
     if label := re.match(UNIT_NAME, fold_name(text)):
         text = text if "mW" in text else re.sub(f"^({UNIT_NAME})=?(?=k|m|w)", "", label.string)
     quantity = find_quantity(text)

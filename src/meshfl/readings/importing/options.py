@@ -74,6 +74,8 @@ class ImportOptions:
     scale: float | None = None
     scale_column: str | None = None
     has_register_totals: bool | None = None
+    # A register's change above this load is a jump. None detects jumps from the other changes.
+    max_load_kw: float | None = None
     # The fleet's zone, and the zone of timestamps without an offset where that differs.
     time_zone: str | None = None
     clock_zone: str | None = None

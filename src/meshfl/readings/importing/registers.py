@@ -105,9 +105,8 @@ def _find_discontinuities(values: NDArray[np.float64]) -> NDArray[np.bool_]:
     return is_discontinuity
 
 
-def _find_jumps(loads: NDArray[np.float64]) -> NDArray[np.bool_]:
-    """Return the few isolated `loads` that are out of scale with all others."""
-    sizes = np.abs(loads)
+def _find_jumps(sizes: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return the few isolated `sizes`, in kW, that are out of scale with all others."""
     max_count = min(max(_MAX_JUMP_COUNT, int(_MAX_JUMP_SHARE * len(sizes))), len(sizes) // 2)
     largest = np.sort(sizes)[::-1][: max_count + 1]
     is_step = largest[:-1] > np.maximum(_MIN_JUMP_RATIO * largest[1:], _MIN_JUMP_KW)
@@ -117,7 +116,7 @@ def _find_jumps(loads: NDArray[np.float64]) -> NDArray[np.bool_]:
     return np.asarray(is_large & (sizes > _MIN_JUMP_RATIO * np.maximum(padded[:-2], padded[2:])))
 
 
-def convert_totals(totals: Meter, readings: RawReadings) -> Meter:
+def convert_totals(totals: Meter, max_load_kw: float | None, readings: RawReadings) -> Meter:
     """Return the mean kW from each of the sorted, distinct `totals` in kWh until the next one."""
     timestamps, values = totals
     spans, changes = np.diff(timestamps), np.diff(values)
@@ -126,7 +125,9 @@ def convert_totals(totals: Meter, readings: RawReadings) -> Meter:
     readings.counts["intervals in which a register was reset, left as gaps"] += int(is_reset.sum())
     readings.counts["increases of a register over a gap, left as gaps"] += int(is_gap.sum())
     loads = changes * 3600 / spans
-    is_jump = _find_jumps(np.where(is_reset | is_gap, 0, loads))
-    readings.counts["intervals in which a register jumped, left as gaps"] += int(is_jump.sum())
+    sizes = np.where(is_reset | is_gap, 0, np.abs(loads))
+    is_jump = _find_jumps(sizes) if max_load_kw is None else sizes > max_load_kw
+    finding = "intervals in which a register jumped, left as gaps (--max-load-kw)"
+    readings.counts[finding] += int(is_jump.sum())
     is_kept = ~(is_reset | is_gap | is_jump)
     return Meter(timestamps[:-1][is_kept], loads[is_kept])

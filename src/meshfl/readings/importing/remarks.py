@@ -1,17 +1,21 @@
 """Refuses the free text of a table that could bear on its sign, unit, scale or clock.
 
-Free text is every title line, footer line and unused column. It never changes a load. For example,
-the title "Exported 13.01.25-17.01.25" is quoted with the flags for both of its readings.
+Free text is every title line, footer line, sheet name, cover sheet and unused column. It never
+changes a load. The title "Exported 13.01.25-17.01.25" is quoted with the flags for both of its
+readings.
 """
 
 import re
 import shlex
+from itertools import pairwise
 
 from meshfl.readings.importing import known_names
+from meshfl.readings.importing.code_columns import MAX_CODE_COUNT
 from meshfl.readings.importing.cues import Topic, has_cue, has_sign_codes
 from meshfl.readings.importing.known_names import (
     find_quantity,
     find_title_unit,
+    find_unit,
     is_neutral_statement,
     matches_name,
     split_unit,
@@ -30,9 +34,20 @@ from meshfl.readings.importing.refusals import (
 from meshfl.readings.importing.timestamps import is_date_like, parse_time_of_day
 
 _DIRECTION_ADVICE = "pass --direction import if positive values are load, or --direction export"
-# A column with at most this many integers may hold codes, and one with more is a measurement.
-_MAX_CODE_COUNT = 5
 _TOPICS = (Topic.SIGN, Topic.UNIT, Topic.SCALE, Topic.CLOCK, Topic.LABEL)
+
+
+def _pair_fields(lines: list[str]) -> list[str]:
+    """Return "Meter: 7" and "CT: 40" for a table of metadata with "Meter;CT" above "7;40"."""
+    rows = [re.split(r"[,;|\t]", line.strip(",")) for line in lines]
+    return [
+        f"{name}: {cell}"
+        for names, cells in pairwise(rows)
+        if len(names) == len(cells) > 1 and not any(re.search(r"\d", name) for name in names)
+        for name, cell in zip(names, cells, strict=True)
+        # A name with a cue is already checked in its own line.
+        if is_number(cell) and not has_cue(name, *_TOPICS)
+    ]
 
 
 class RemarkChecker:
@@ -64,7 +79,7 @@ class RemarkChecker:
             Topic.LABEL: bool(options.interval_label) or layout.times.label == IntervalLabel.END,
         }
 
-    def check_remarks(self, footer_lines: list[str]) -> None:
+    def check_remarks(self, other_lines: list[str]) -> None:
         for line in self._layout.title_lines:
             title_unit = find_title_unit(line)
             if not title_unit or title_unit.direction == Direction.EXPORT:
@@ -73,11 +88,21 @@ class RemarkChecker:
         self._check_line(self._layout.times.column_text, (Topic.CLOCK, Topic.LABEL))
         for header in self._layout.values.headers.values():
             self._check_line(header.unknown_text, (Topic.CLOCK, Topic.LABEL))
-        for line in footer_lines:
+        for line in [*other_lines, *_pair_fields(self._layout.title_lines)]:
             self._check_line(line, _TOPICS)
+        names = self._layout.table.names
         for index, cells in self._layout.descriptors.items():
             if any(cells):
-                self._check_column(self._layout.table.names[index], cells)
+                self._check_column(names[index], cells)
+            elif not names[index - 1]:
+                # This is a title beside the header.
+                self._check_line(names[index], _TOPICS)
+
+    def check_cover(self, lines: list[str]) -> None:
+        """Refuse the `lines` of the sheets without a table. They decide nothing, even if known."""
+        for line in [*lines, *_pair_fields(lines)]:
+            self._check_line(line.strip(","), _TOPICS)
+        self._refusals.raise_problems()
 
     def _check_line(self, line: str, topics: tuple[Topic, ...]) -> None:
         for topic in topics:
@@ -113,7 +138,7 @@ class RemarkChecker:
         if all(matches_name(text, r"\W*|n/?a|null|nan") for text in texts):
             topics -= {Topic.UNIT, Topic.LABEL}
             is_measurement = find_quantity(header) or split_unit(header)[1]
-            are_codes = len(cells) <= _MAX_CODE_COUNT and not any(
+            are_codes = len(cells) <= MAX_CODE_COUNT and not any(
                 re.search("[.,]", c) for c in cells
             )
             if is_measurement or (self._options.value_columns and not are_codes):
@@ -124,10 +149,14 @@ class RemarkChecker:
             is_uniform = len(cells) == 1 or topic in (Topic.CLOCK, Topic.LABEL)
             if is_uniform and self._decided[topic]:
                 continue
-            candidates = filter(None, cells) if has_cue(header, topic) else remarks
+            # "CT" is a cue only beside a number.
+            is_named = has_cue(f"{header}: 40" if topic == Topic.SCALE else header, topic)
+            candidates = filter(None, cells) if is_named else remarks
             cell = next((c for c in candidates if self._bears_on(f"{header}: {c}", topic)), None)
             if topic == Topic.SIGN and has_sign_codes(cells):
-                cell = "/".join(texts)
+                cell = "/".join(filter(None, cells))
+            if topic == Topic.UNIT and is_uniform and self._bears_on(cells[0], topic):
+                cell = cell or cells[0]
             if cell is not None:
                 advice = self._build_column_advice(topic, flag_value, is_uniform)
                 self._refusals.add_problem(
@@ -150,6 +179,9 @@ class RemarkChecker:
 
     def _bears_on(self, text: str, topic: Topic) -> bool:
         """Return whether `text` has a cue, apart from a repetition of the unit or zone in use."""
+        # A symbol such as "A" is too common for the word list, and matters only if kW is assumed.
+        if topic == Topic.UNIT and not self._units and find_unit(text):
+            return True
         if not has_cue(text, topic) or is_neutral_statement(text):
             return False
         if topic == Topic.UNIT and len(self._units) == 1:
@@ -183,7 +215,8 @@ class RemarkChecker:
         if topic == Topic.SIGN:
             names = [shlex.quote(self._layout.table.names[i]) for i in self._layout.channels]
             flags = " ".join(f"--channel-column {name}" for name in [*names, flag_value])
-            return f"pass {flags}, with --subtract-channel for each cell that means export"
+            advice = f"pass {flags}, with --subtract-channel for each cell that means export"
+            return advice + ", or --direction export" * is_uniform
         if topic == Topic.SCALE:
             alternative = ", or --scale with the factor" if is_uniform else ""
             return f"pass --scale-column {flag_value} to multiply by its numbers{alternative}"

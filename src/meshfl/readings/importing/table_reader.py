@@ -8,6 +8,7 @@ import pyarrow.compute as compute
 from numpy.typing import NDArray
 
 from meshfl.readings.cells import NO_TIMESTAMP, check_present, encode_text, parse_text
+from meshfl.readings.importing.code_columns import CodeColumn, may_hold_codes
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.damaged_rows import scan_table
 from meshfl.readings.importing.headers import open_export
@@ -19,6 +20,7 @@ from meshfl.readings.importing.refusals import Refusals
 from meshfl.readings.importing.remarks import RemarkChecker
 from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overflow
 from meshfl.readings.importing.series_keys import KeyBuilder
+from meshfl.readings.importing.timestamps import is_date_like
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.topology import find_summary_label
 
@@ -47,13 +49,20 @@ class TableReader:
         self._refusals = Refusals(table.display_name, options)
         self._key_builder = KeyBuilder(layout, export.default_device_id, options, self._refusals)
         self._keys: dict[tuple[str, ...], list[SeriesKey]] = {}
-        self._footer_lines: dict[str, None] = {}
+        # The sheet's name and the footers.
+        self._remarks = {export.sheet_name: None}
+        self._code_columns = {
+            index: CodeColumn(table.names[index])
+            for index, cells in layout.descriptors.items()
+            if may_hold_codes(table.names[index], cells)
+        }
 
     @property
     def has_meter_identifiers(self) -> bool:
         return self._layout.device is not None or self._layout.values.are_meters
 
-    def read_rows(self) -> None:
+    def read_rows(self) -> RemarkChecker:
+        """Return the checker of the table, for text that is found later."""
         layout = self._layout
         self._readings.add_note(layout.describe_roles())
         self._readings.has_subtracted_column |= bool(layout.values.subtracted)
@@ -65,6 +74,7 @@ class TableReader:
             repr(self._table.names[index]) for index in layout.list_unused_numeric_columns()
         ]:
             self._readings.add_finding(f"columns of numbers that are not load: {', '.join(names)}")
+        columns = sorted({*columns, *self._code_columns})
         for arrays in self._table.read_chunks(columns):
             chunk: Chunk = dict(zip(columns, arrays, strict=True))
             chunk[None] = pa.repeat("", len(arrays[0]))
@@ -73,8 +83,11 @@ class TableReader:
         self._times.check_times(self._refusals)
         keys, zone = self._key_builder.list_load_keys(), self._times.unconfirmed_zone
         checker = RemarkChecker(layout, keys, zone, self._options, self._refusals)
-        checker.check_remarks(list(self._footer_lines))
+        checker.check_remarks(list(self._remarks))
+        for column in self._code_columns.values():
+            column.check_cells(self._refusals)
         self._refusals.raise_problems()
+        return checker
 
     def _read_chunk(self, chunk: Chunk) -> None:
         layout = self._layout
@@ -82,7 +95,7 @@ class TableReader:
         if footer_rows := self._find_footer_rows(chunk, values):
             footers = (parse_text(cells.take(footer_rows)).to_pylist() for cells in chunk.values())
             for cells in zip(*footers, strict=True):
-                self._footer_lines[" ".join(filter(None, cells))] = None
+                self._remarks[" ".join(filter(None, cells))] = None
             count = int(np.isfinite(values[footer_rows]).any(axis=1).sum())
             self._readings.counts["summary rows, skipped"] += count
             rows = np.delete(np.arange(len(values)), footer_rows)
@@ -108,6 +121,8 @@ class TableReader:
         if not len(rows):
             return
         keys, key_indexes = self._index_series(texts, rows, len(is_blank))
+        for index, column in self._code_columns.items():
+            column.add_rows(chunk[index].take(rows), keys, key_indexes[:, 0], values[rows])
         series = RawSeries(seconds[rows, None] + self._offsets, clocks[rows, None], values[rows])
         is_overflow = self._offsets >= DAY_SECONDS + (layout.times.label == IntervalLabel.END)
         if is_overflow.any():
@@ -139,13 +154,17 @@ class TableReader:
         dates, devices = chunk[self._layout.times.timestamp], chunk[self._layout.device]
         if not pa.types.is_string(dates.type):
             return []
-        has_digit = compute.match_substring_regex(dates, r"\d").fill_null(False)
-        rows = np.flatnonzero(~np.asarray(has_digit))
+        is_text = np.asarray(compute.match_substring_regex(dates, r"^\D*$").fill_null(True))
+        is_empty = np.asarray(np.isnan(values).all(axis=1))
+        if is_empty.any():
+            starts_with_letter = compute.match_substring_regex(dates, r"^\W*\pL").fill_null(False)
+            is_text = is_text | (is_empty & np.asarray(starts_with_letter))
+        rows = np.flatnonzero(is_text)
         labels = (parse_text(cells.take(rows)).to_pylist() for cells in (dates, devices))
         return [
             row
             for row, *cells in zip(rows.tolist(), *labels, strict=True)
-            if np.isnan(values[row]).all() or find_summary_label(cells)
+            if (is_empty[row] and not is_date_like(cells[0])) or find_summary_label(cells)
         ]
 
     def _remove_placeholders(self, days: NDArray[np.float64]) -> NDArray[np.float64]:

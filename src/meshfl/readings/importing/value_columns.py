@@ -165,6 +165,8 @@ def _parse_meter_headers(names: dict[int, str]) -> dict[int, ValueHeader]:
         if not (has_units or re.search(r"(?i)(h|[km]w\W)\W*$", names[index])) or not name:
             name, unit = names[index], None
         text = name.removesuffix(" W") if has_compass_point else name
+        if len(names) == 1 and has_cue(names[index], Topic.SCALE):
+            text = names[index]
         headers[index] = ValueHeader(unit or Quantity(), text, name)
     return headers
 
