@@ -153,7 +153,7 @@ def main() -> None:
     parser.add_argument("fleets", nargs="+", metavar="FLEET")
     parser.add_argument("--devices", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--model", default="linear")
+    parser.add_argument("--model", default="analog")
     parser.add_argument("--horizon", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--members", type=int, help="use the minibatch of a cluster this large")

@@ -77,7 +77,7 @@ def format_scores(loads) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("fleets", nargs="+", type=open_fleet, metavar="FLEET")
-    parser.add_argument("--model", default="linear")
+    parser.add_argument("--model", default="analog")
     parser.add_argument("--horizon", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=12)
     arguments = parser.parse_args()

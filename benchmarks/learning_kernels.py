@@ -49,7 +49,7 @@ def print_rounding(workload: ForecastWorkload, updates: list[bytes]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--model", default="linear")
+    parser.add_argument("--model", default="analog")
     parser.add_argument("--horizon", type=int, default=4)
     parser.add_argument("--train-fraction", type=float, default=0.8)
     arguments = parser.parse_args()

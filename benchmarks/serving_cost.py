@@ -49,7 +49,7 @@ def time_forecasts(workload, model, batch_size, device_count=DEVICE_COUNT):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--model", default="linear")
+    parser.add_argument("--model", default="analog")
     parser.add_argument("--horizon", type=int, default=4)
     parser.add_argument("--days", type=int, default=35)
     parser.add_argument("--batch-size", type=int, default=96)

@@ -7,6 +7,7 @@ fleet's mean at that time. Readings are in units of the device's scale, which is
 
 import argparse
 from contextlib import ExitStack
+from itertools import islice
 from unittest.mock import patch
 
 import numpy as np
@@ -17,9 +18,10 @@ from sklearn.preprocessing import QuantileTransformer
 from threadpoolctl import threadpool_limits
 
 from meshfl.learning import baseline
+from meshfl.learning.linear import LinearModel
+from meshfl.learning.refined import FIRST_ROUND
 from meshfl.learning.registry import load_model
 from meshfl.learning.signature import compute_signatures
-from meshfl.learning.training import measure_losses
 from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import open_fleet
@@ -70,21 +72,25 @@ def decode_profiles(window) -> float:
     return decode_targets(observations, window.loads[:, steps])
 
 
-def decode_differences(forecaster, series, step_count: int, member_count: int) -> list[float]:
+def observe_round(versions, series, stop: int, round_number: int, member_count: int):
+    """Return each device's update and validation losses, and its newest reading."""
+    window = build_window(
+        slice_batch(series, slice(None), stop - WINDOW_STEPS, stop), 4, is_training=True
+    )
+    model, parameters = versions[0].model, [version.parameters for version in versions]
+    update = model.compute_minibatch_updates(parameters[0], window, round_number, member_count)
+    losses = model.score_candidates(parameters, window)
+    changes = losses[:, 1:] / losses[:, :1]
+    return np.column_stack([update, losses[:, :1], changes]), window.loads[:, -1]
+
+
+def decode_differences(observe, step_count: int) -> list[float]:
     """Estimate the newest reading from one round's messages, then from two rounds' difference.
 
     The model is the same in all rounds, which is the best case for the observer.
     """
-    messages, readings = [], []
-    for stop in range(step_count + 1, step_count + ROUND_COUNT + 2):
-        batch = slice_batch(series, slice(None), stop - WINDOW_STEPS, stop)
-        window = build_window(batch, 4, is_training=True)
-        update = forecaster.model.compute_minibatch_updates(
-            forecaster.parameters, window, 2, member_count
-        )
-        loss = measure_losses(forecaster.predict_scaled_loads(window), window)
-        messages.append(np.column_stack([update, loss]))
-        readings.append(window.loads[:, -1])
+    stops = range(step_count + 1, step_count + ROUND_COUNT + 2)
+    messages, readings = zip(*map(observe, stops), strict=True)
     messages, readings = np.stack(messages, axis=1), np.stack(readings[1:], axis=1)
     differences = np.diff(messages, axis=1)
     ratios = differences / (np.abs(messages[:, 1:]) + 1e-12)
@@ -92,31 +98,16 @@ def decode_differences(forecaster, series, step_count: int, member_count: int) -
     return [decode_targets(messages[:, 1:], readings), decode_targets(combined, readings)]
 
 
-def decode_day(forecaster, series, step_count: int, member_count: int) -> list[float]:
-    """Estimate readings from the messages of 96 consecutive rounds, without and with the layer.
+def decode_day(observe, step_count: int) -> float:
+    """Estimate readings from the messages of 96 consecutive rounds.
 
     The decoder gets the difference between the mean messages after and before a reading, over 1, 6
-    and all recorded rounds. Then it gets the same for the residual layer's updates too, as if every
-    device contributed to that layer in every round.
+    and all recorded rounds.
     """
-    model, parameters = forecaster.model, forecaster.parameters
-    messages, readings, layers, targets = [], [], [], range(42, 54, 2)
-    for index in range(96):
-        stop = step_count + index
-        window = build_window(
-            slice_batch(series, slice(None), stop - WINDOW_STEPS, stop), 4, is_training=True
-        )
-        update = model.compute_minibatch_updates(parameters, window, 2, member_count)
-        loss = measure_losses(forecaster.predict_scaled_loads(window), window)
-        messages.append(np.column_stack([update, loss]))
-        layers.append(model.compute_minibatch_updates(parameters, window, 4, 1))
-        readings.append(window.loads[:, -1])
-    linear, layer = (
-        np.stack([compare_rounds(rounds, index) for index in targets], axis=1)
-        for rounds in (messages, layers)
-    )
-    expected = np.transpose(readings)[:, targets]
-    return [decode_targets(inputs, expected) for inputs in (linear, np.dstack([linear, layer]))]
+    messages, readings = zip(*map(observe, range(step_count, step_count + 96)), strict=True)
+    targets = range(42, 54, 2)
+    inputs = np.stack([compare_rounds(messages, index) for index in targets], axis=1)
+    return decode_targets(inputs, np.transpose(readings)[:, targets])
 
 
 def compare_rounds(messages, index: int):
@@ -134,17 +125,31 @@ def draw_zeros(secrets, count):
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("fleet", metavar="FLEET")
-    parser.add_argument("--model", default="linear")
+    parser.add_argument("--model", default="analog")
     parser.add_argument("--days", type=int, nargs="+", default=[2, 7, 27])
     parser.add_argument("--members", type=int, default=1, help="cluster size, for the minibatch")
     parser.add_argument("--unprotected", action="store_true", help="no noise, no minimum history")
     parser.add_argument("--whole-day", action="store_true", help="observe 96 rounds instead")
+    parser.add_argument(
+        "--network",
+        action="store_true",
+        help="every device also sends the network's gradient and loss, in every round",
+    )
     arguments = parser.parse_args()
     fleet = open_fleet(arguments.fleet)
     series = fleet.load_series(range(len(fleet.device_ids)))
     settings = FleetSettings(fleet_id="", step_seconds=fleet.step_seconds, model=arguments.model)
     with threadpool_limits(1), ExitStack() as stack:
-        forecaster = next(iterate_rounds(load_model(settings), build_windows([series], 4)))
+        model, windows = load_model(settings), build_windows([series], 4)
+        versions = list(islice(iterate_rounds(model, windows, 512), FIRST_ROUND))
+
+        def observe(stop):
+            messages, readings = observe_round(versions[:1], series, stop, 2, arguments.members)
+            if arguments.network:
+                network_messages, _ = observe_round(versions[-2:], series, stop, FIRST_ROUND, 1)
+                messages = np.hstack([messages, network_messages])
+            return messages, readings
+
         if arguments.unprotected:
             stack.enter_context(patch.object(baseline, "MIN_PROFILE_DAYS", 0))
             for module in ("window", "baseline", "mlp"):
@@ -152,22 +157,25 @@ def main() -> None:
                     patch(f"meshfl.learning.{module}.draw_private_noise", draw_zeros)
                 )
         if arguments.whole_day:
-            print("days, then R^2 from 96 rounds: without and with the residual layer")
+            print("days, then R^2 from 96 rounds")
             for days in arguments.days:
-                step_count = days * 86_400 // fleet.step_seconds
-                scores = decode_day(forecaster, series, step_count, arguments.members)
-                print(days, *(f"{score:.2f}" for score in scores), flush=True)
+                print(days, f"{decode_day(observe, days * 86_400 // fleet.step_seconds):.2f}")
             return
         print("days, then R^2 from: signature, profile, one update, two consecutive updates")
+        if arguments.network:
+            print("last column: R^2 of all readings, from one update of the network")
         for days in arguments.days:
             step_count = days * 86_400 // fleet.step_seconds
             batch = slice_batch(series, slice(None), 0, step_count)
             window = build_window(batch, 4, is_training=True)
             scores = [
                 decode_signatures(batch, window) if days >= 2 else np.nan,
-                decode_profiles(window) if arguments.model == "linear" else np.nan,
-                *decode_differences(forecaster, series, step_count, arguments.members),
+                decode_profiles(window) if isinstance(model, LinearModel) else np.nan,
+                *decode_differences(observe, step_count),
             ]
+            if arguments.network:
+                observations = observe_round(versions[-2:], series, step_count, FIRST_ROUND, 1)[0]
+                scores.append(decode_targets(observations[:, None], window.loads[:, None], False))
             print(days, *(f"{score:.2f}" for score in scores), flush=True)
 
 

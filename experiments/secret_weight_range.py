@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +11,7 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import find_clusters, list_served, load_workload, train_round
-from experiments.reconstruct_readings import decode_differences
+from experiments.reconstruct_readings import decode_differences, observe_round
 from meshfl.learning import segment, window
 from meshfl.readings.fleet import open_fleet
 from meshfl.report.batch_evaluation import load_forecaster
@@ -35,7 +36,9 @@ def main() -> None:
         models = {name: train_round(workload, rows, None, 1) for name, rows in clusters.items()}
         served = list_served(clusters, models)
         error = evaluate_models(fleet, settings, served, baselines=False, serving=False).error
-        scores = decode_differences(load_forecaster(settings, *served[0]), series, step_count, 1)
+        versions = [load_forecaster(settings, *served[0])]
+        observe = partial(observe_round, versions, series, round_number=2, member_count=1)
+        scores = decode_differences(observe, step_count)
         print(weight_range, f"{error['cluster']:.4f}", *(f"{s:.3f}" for s in scores), flush=True)
 
 

@@ -105,7 +105,7 @@ def test_a_malformed_update_is_refused(update):
         )
 
 
-@pytest.mark.parametrize("model", ["linear", "mlp"])
+@pytest.mark.parametrize("model", ["analog", "linear", "mlp"])
 def test_only_a_node_with_the_same_model_settings_checks_the_length(model):
     sender, receiver = (
         ModelAggregation(load_model(FleetSettings(fleet_id="fleet", model=model, horizon=horizon)))
@@ -122,7 +122,7 @@ def test_only_a_node_with_the_same_model_settings_checks_the_length(model):
 def test_built_in_models_never_share_a_model_tag():
     aggregations = [
         ModelAggregation(load_model(FleetSettings(fleet_id="fleet", model=model, horizon=horizon)))
-        for model in ("linear", "mlp")
+        for model in ("analog", "linear", "mlp")
         for horizon in range(1, 193)
     ]
     updates = [sender.encode_updates(np.ones((1, 2), np.float32))[0] for sender in aggregations]

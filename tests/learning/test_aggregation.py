@@ -8,7 +8,7 @@ from meshfl.learning.codec import decode_update, encode_model, encode_sum
 from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
 
 
-@pytest.fixture(scope="module", params=["linear", "mlp"])
+@pytest.fixture(scope="module", params=["analog", "linear", "mlp"])
 def workload(request):
     return create_workload(create_buffer(generate_loads(6)), model=request.param)
 

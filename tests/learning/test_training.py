@@ -22,7 +22,7 @@ from tests.learning.support import (
     train_model,
 )
 
-MODELS = ["linear", "mlp", "examples.custom_model:TrendModel"]
+MODELS = ["analog", "linear", "mlp", "examples.custom_model:TrendModel"]
 
 
 @pytest.mark.parametrize("name", MODELS)
@@ -163,7 +163,7 @@ def test_an_sgd_step_follows_the_numerical_gradient(skip_count):
 @pytest.mark.parametrize(
     ("options", "message"),
     [
-        ({"model": "forest"}, "use linear, mlp or module:Class"),
+        ({"model": "forest"}, "use analog, linear, mlp or module:Class"),
         ({"model": "models/a.py:Model"}, "module:Class"),
         ({"model": "absent_module:Model"}, "PYTHONPATH"),
         ({"model": "json:JSONDecoder"}, "subclass"),

@@ -39,7 +39,7 @@ HorizonOption = Annotated[
 ]
 ModelOption = Annotated[
     str | None,
-    typer.Option("--model", metavar="NAME", help="linear (default), mlp or module:Class."),
+    typer.Option("--model", metavar="NAME", help="analog (default), linear, mlp or module:Class."),
 ]
 SeedOption = Annotated[
     int, typer.Option("--seed", min=0, metavar="S", help="Seed of all random choices.")

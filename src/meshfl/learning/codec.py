@@ -23,6 +23,8 @@ UPDATE_FORMAT_VERSION = 1
 MODEL_FORMAT_VERSION = 1
 # Files of `linear` from releases 0.2 to 0.4 have this tensor, which the analog network replaces.
 _RESIDUAL_TENSOR = "residual"
+# A custom subclass of the default model has files from those releases, without these tensors.
+ADAPTER_PREFIX = "adapter_"
 # Sums of more devices use float32, since 16 bits would round a single device's contribution away.
 MAX_QUANTIZED_WEIGHT = 256
 
@@ -139,6 +141,8 @@ def decode_model(model: bytes, template: Parameters) -> Parameters:
         raise ValueError(f"model is not a valid safetensors file: {error}") from error
     if _RESIDUAL_TENSOR not in template:
         tensors.pop(_RESIDUAL_TENSOR, None)
+    if not any(name.startswith(ADAPTER_PREFIX) for name in tensors):
+        tensors |= {n: t.copy() for n, t in template.items() if n.startswith(ADAPTER_PREFIX)}
     if _get_layout(tensors) != _get_layout(template):
         raise ValueError(f"model has tensors {_get_layout(tensors)}, not {_get_layout(template)}")
     if not is_finite(tensors):

@@ -1,12 +1,14 @@
 """The protocol that every forecast model implements, including `--model module:Class`."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 
 import numpy as np
 
 from meshfl.learning.analog.parameters import load_pretrained_parameters
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
+from meshfl.learning.training import measure_losses
 from meshfl.learning.window import LoadWindow
 from meshfl.protocol.settings import FleetSettings
 
@@ -63,6 +65,11 @@ class ForecastModel(FederatedModel):
     def build_network_parameters(self, parameters: Parameters) -> Parameters:
         """Return the parameters of the analog network that serves this version."""
         return load_pretrained_parameters()
+
+    def score_candidates(self, candidates: Sequence[Parameters], window: LoadWindow) -> Floats:
+        """Return [device, candidate]: validation losses, which are compared with the first."""
+        losses = [measure_losses(self.predict_loads(c, window), window) for c in candidates]
+        return np.stack(losses, axis=1)
 
     @abstractmethod
     def compute_updates(

@@ -12,6 +12,7 @@ from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import DAY_SECONDS
 
 BUILT_IN_MODELS = {
+    "analog": "meshfl.learning.refined:RefinedLinearModel",
     "linear": "meshfl.learning.linear:LinearModel",
     "mlp": "meshfl.learning.mlp:MlpModel",
 }

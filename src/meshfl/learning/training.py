@@ -58,5 +58,9 @@ def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:
     origin_weights = window.observed * window.draw_secret_weights()
     weights = is_target[:, :, origins] * origin_weights[:, None, origins]
     errors = np.abs(forecasts[:, :, origins] - targets[:, :, origins]) * weights
-    losses = errors.sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1)
+    return clip_losses(errors.sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1))
+
+
+def clip_losses(losses: Floats) -> Floats:
+    """Bound `losses`. NaN becomes the highest loss."""
     return np.asarray(np.fmax(np.fmin(losses, MAX_VALIDATION_LOSS), MIN_VALIDATION_LOSS))

@@ -27,8 +27,8 @@ class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     # ISO 3166 code of the country or subdivision that sets the weekend and holidays, or empty.
     holidays: str = ""
     horizon: Annotated[int, Meta(gt=0)] = 4
-    # "linear", "mlp" or "module:Class".
-    model: str = "linear"
+    # "analog", "linear", "mlp" or "module:Class".
+    model: str = "analog"
     # Devices see only this leading fraction of the fleet directory's time range.
     train_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
     # Time between the starts of two rounds; 0 means back to back.

@@ -115,7 +115,10 @@ class Workload(Protocol):
     def score_models(
         self, devices: Sequence[int], models: Sequence[bytes]
     ) -> Sequence[tuple[float, ...] | None]:
-        """Return each device's validation loss under each model: finite, bounded, scale-free."""
+        """Return each device's validation loss under each model: finite, bounded, scale-free.
+
+        A loss is comparable only with the others of the same call, of which the first is the base.
+        """
 
     def take_changed_devices(self) -> Sequence[int]:
         """Return, once, the devices whose signature is outdated by new readings. O(1) if none."""
