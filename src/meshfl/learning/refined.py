@@ -33,15 +33,15 @@ MAX_CONTRIBUTOR_COUNT = 32
 
 # The stored adapter counts this unit in int8, which bounds each coordinate to a quarter.
 ADAPTER_UNIT = np.float32(1 / 512)
-LEARNING_RATE = 1.7
+LEARNING_RATE = 2.0
 # The mean of correct contributions rarely exceeds this norm, so a false one moves no further.
 MAX_GRADIENT_NORM = 0.4
 # The rate falls with the square root of the steps, to a floor at which it follows the seasons.
-HALF_RATE_STEP_COUNT, MAX_STEP_COUNT = 15, 60
+HALF_RATE_STEP_COUNT, MAX_STEP_COUNT = 24, 60
 # Relative to the rate. Without a pull toward the shipped parameters, noise would add up for ever.
 WEIGHT_DECAY = 0.03
 # This many contributors take half a step, since their mean is noisier.
-HALF_STEP_CONTRIBUTOR_COUNT = 3
+HALF_STEP_CONTRIBUTOR_COUNT = 12
 # Bounds the effect of one member's rare peak on a validation, which refuses far smaller losses.
 MAX_LOSS_CHANGE = 0.2
 _STEP_TENSOR = f"{ADAPTER_PREFIX}steps"
