@@ -19,7 +19,7 @@ from tests.support.waiting import wait_until
 OPTIONS = ["--horizon 4", "--horizon 96", "--horizon 192", "--horizon 192 --set holidays=US"]
 # More than a model's window holds.
 HISTORY_DAYS = 60
-# The residual layer trains from round 4 on.
+# The network first trains in round 4.
 ROUND_COUNT = 7
 
 

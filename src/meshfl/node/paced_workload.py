@@ -13,7 +13,7 @@ TARGET_BATCH_SECONDS = 0.008
 # Small batches cost more per device, so full ones return this long after the last forecast, plus
 # one round interval: a client that polls between two rounds is likely to do so during the next.
 PACING_SECONDS = 10.0
-# In a round of the residual layer, one sampled device alone exceeds TARGET_BATCH_SECONDS.
+# In a round that trains the network, one sampled device alone exceeds TARGET_BATCH_SECONDS.
 MIN_BATCH_FRACTION = 0.05
 # The others cost almost nothing in that round, so one quick batch must not restore the full size.
 MAX_BATCH_GROWTH = 1.25

@@ -59,7 +59,9 @@ def _compute_bias_direction(network: Parameters, examples: Examples, weights: Fl
     """Return the mean's average error, times the unit vector that raises the mean fastest."""
     forecasts, backward = apply_network(network, examples.inputs)
     is_target = examples.targets == examples.targets
-    shares = is_target * (weights * examples.inputs.scales)[:, None] / np.float32(is_target.size)
+    shares = (
+        is_target * np.abs(weights * examples.inputs.scales)[:, None] / np.float32(is_target.size)
+    )
     bias = np.vdot(shares, np.nan_to_num(forecasts[..., MEAN] - examples.targets)).clip(-1, 1)
     d_forecasts = np.zeros_like(forecasts)
     d_forecasts[..., MEAN] = shares
@@ -82,5 +84,5 @@ def measure_network_losses(
     forecasts = np.array([apply_network(network, inputs)[0] for network in networks])
     errors = np.nan_to_num(targets[..., None] - forecasts)
     losses = (errors * (_QUANTILE_LEVELS - (errors < 0))).sum(axis=-1).mean(axis=-1)
-    weights = _PINBALL_WEIGHT * inputs.scales * sampler.draw_secret_weights(len(origins))
+    weights = _PINBALL_WEIGHT * np.abs(inputs.scales) * sampler.draw_secret_weights(len(origins))
     return np.asarray(losses @ weights / len(origins), np.float32)
