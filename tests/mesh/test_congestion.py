@@ -18,7 +18,9 @@ def test_a_device_with_many_sessions_recovers_from_a_long_radio_queue(queue_seco
         set_running(simulation, index, False)
         set_running(simulation, index, True)
         simulation.run_for(300)
+        # The clock of an idle host is that of its last event, which would shorten the queue.
         set_running(simulation, index, True)
+        simulation.run_for(1e-3)
         device = host._devices[index]
         host.link_model.radios.charge_airtime(index, queue_seconds, device.port.get_time())
         for neighbor in device.tree.links:
