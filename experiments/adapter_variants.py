@@ -21,7 +21,7 @@ from benchmarks.forecast_accuracy import TRAIN_FRACTION, find_grown_rows, load_w
 from meshfl.learning.adaptation import basis, objectives
 from meshfl.learning.adaptation.adapter import LAYER_NAMES, LayerBasis, join_bias
 from meshfl.learning.adaptation.examples import ExampleSampler
-from meshfl.learning.analog.examples import select_examples
+from meshfl.learning.analog.examples import concatenate_examples, select_examples
 from meshfl.learning.analog.loss import compute_gradients, compute_losses
 from meshfl.learning.analog.network import LOWER, MEAN, MEDIAN, UPPER, apply_network
 from meshfl.learning.analog.optimizer import orthogonalize_matrix
@@ -31,7 +31,7 @@ from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
 from meshfl.readings.fleet import open_fleet
 from meshfl.report.batch_evaluation import load_forecaster
 
-STEP_COUNT, CONTRIBUTOR_COUNT, TEST_COUNT = 24, 10, 250
+STEP_COUNT, CONTRIBUTOR_COUNT, TEST_COUNT = 13, 16, 250
 SHIPPED = load_pretrained_parameters()
 
 
@@ -51,9 +51,10 @@ def draw_pools(fleet, horizon):
         is_allowed = (np.arange(batch.values.shape[1]) >= min(split, WINDOW_STEPS)) == is_held_out
         sampler = ExampleSampler(expert, window, 0, seed)
         origins = sampler.draw_origins(is_allowed, objectives.CLEAN_EXAMPLE_COUNT)
-        event_origins = sampler.draw_origins(is_allowed, 1).repeat(objectives.EVENTS_PER_ORIGIN)
+        event_origins = sampler.draw_origins(is_allowed, 1).repeat(objectives.EVENT_EXAMPLE_COUNT)
         if len(origins) and window.loads.any():
-            yield sampler.draw_clean_examples(origins), sampler.draw_event_examples(event_origins)
+            examples = concatenate_examples(list(sampler.iterate_clean_examples(origins)))
+            yield examples, sampler.draw_event_examples(event_origins)
 
     counts = {False: 2 * STEP_COUNT * CONTRIBUTOR_COUNT, True: TEST_COUNT}
     return [[p for s in range(n) for p in draw_pair(s, is_test)] for is_test, n in counts.items()]
@@ -73,7 +74,7 @@ def add_changes(changes):
 def iterate_samples(pool, step_count, contributor_count, seed):
     order = cycle(np.random.default_rng(seed).permutation(len(pool)))
     for step in range(step_count):
-        yield (1 + step / 5) ** -0.5, [pool[i] for i in islice(order, contributor_count)]
+        yield (1 + step / 8) ** -0.5, [pool[i] for i in islice(order, contributor_count)]
 
 
 def train_subspace(layers, rate, samples, event_weight=objectives.EVENT_WEIGHT, transform=None):
@@ -161,7 +162,7 @@ def list_variants():
             *usual,
         ),
         "whole network": (whole_network, *usual),
-        "whole network, in the adapter's bytes": (whole_network, 2, CONTRIBUTOR_COUNT),
+        "whole network, in the adapter's bytes": (whole_network, 1, CONTRIBUTOR_COUNT),
         **{f"adapter of {size}": (train, *usual) for size, train in adapters.items()},
         "adapter, no events": (partial(adapters[1024], event_weight=0), *usual),
         "adapter, twice the steps": (adapters[1024], 2 * STEP_COUNT, CONTRIBUTOR_COUNT),

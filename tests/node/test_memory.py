@@ -5,6 +5,8 @@ import sys
 import tracemalloc
 import weakref
 
+import pytest
+
 from meshfl.protocol.records import open_model
 from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
 
@@ -25,14 +27,25 @@ def test_a_node_does_not_import_multiprocessing():
     assert "multiprocessing" not in modules
 
 
+def measure_peak_bytes(function, *arguments):
+    tracemalloc.start()
+    try:
+        function(*arguments)
+        return tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+
 def test_scoring_two_days_ahead_allocates_one_array_of_all_leads():
     horizon, loads = 192, generate_loads(1, days=28)
     workload = create_workload(create_buffer(loads), horizon=horizon)
     model = train_model(workload, [0])
-    tracemalloc.start()
-    try:
-        workload.score_models([0], [model])
-        peak_bytes = tracemalloc.get_traced_memory()[1]
-    finally:
-        tracemalloc.stop()
-    assert peak_bytes < 2 * horizon * loads.nbytes
+    assert measure_peak_bytes(workload.score_models, [0], [model]) < 2 * horizon * loads.nbytes
+
+
+@pytest.mark.parametrize("horizon", [4, 192])
+def test_training_and_scoring_the_network_allocate_under_4_megabytes(horizon):
+    workload = create_workload(create_buffer(generate_loads(1, days=28)), horizon=horizon)
+    models = [train_model(workload, [0], round_count) for round_count in (3, 4)]
+    assert measure_peak_bytes(workload.compute_updates, [0], models[0], 4) < 4e6
+    assert measure_peak_bytes(workload.score_models, [0], models) < 4e6

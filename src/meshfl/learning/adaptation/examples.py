@@ -5,6 +5,7 @@ changes all origins, events and weights.
 """
 
 import hashlib
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +21,8 @@ from meshfl.readings.series import SeriesBatch
 
 # This share of the readings precedes any origin, which then has analogs.
 MIN_PAST_FRACTION = 0.25
+# An example needs 0.3 MB of temporary arrays, so more would raise a one-device node's peak memory.
+CHUNK_SIZE = 6
 
 
 class ExampleSampler:
@@ -41,17 +44,17 @@ class ExampleSampler:
         fractions = (np.arange(count) + self._random.random(count)) / count
         return steps.take((fractions * len(steps)).astype(np.intp)) if len(steps) else steps
 
-    def draw_clean_examples(self, origins: Indexes) -> Examples:
-        """Return examples of the unchanged readings. One pass of the expert covers all origins."""
-        window = build_window(self._history, self._horizon, is_training=False)
-        columns = origins[:, None] + np.arange(1 - MODEL_ORIGIN_COUNT, 1)
-        forecasts = self._expert.predict_scaled_loads(window)[0][:, columns.clip(0)] * window.scales
-        forecasts[:, columns < 0] = np.nan
-        future, past = select_model_forecasts(forecasts.swapaxes(0, 1))
-        rows = np.zeros_like(origins)
-        episodes = draw_episodes(self._history, rows, origins, self._horizon, self._random, 0)
-        future = np.take_along_axis(future, episodes.lead_indexes, 1)
-        return build_examples(episodes, ModelForecasts(future, past))
+    def iterate_clean_examples(self, origins: Indexes) -> Iterator[Examples]:
+        """Yield examples of the unchanged readings, CHUNK_SIZE at a time."""
+        future, past = self._predict_origins(origins)
+        for start in range(0, len(origins), CHUNK_SIZE):
+            chunk = slice(start, start + CHUNK_SIZE)
+            rows = np.zeros_like(origins[chunk])
+            episodes = draw_episodes(
+                self._history, rows, origins[chunk], self._horizon, self._random, 0
+            )
+            leads = np.take_along_axis(future[chunk], episodes.lead_indexes, 1)
+            yield build_examples(episodes, ModelForecasts(leads, past[chunk]))
 
     def draw_event_examples(self, origins: Indexes) -> Examples:
         """Return examples with injected events. Each distinct origin costs a pass of the expert."""
@@ -62,3 +65,13 @@ class ExampleSampler:
 
     def draw_secret_weights(self, count: int) -> Floats:
         return 1 + SECRET_WEIGHT_RANGE * self._random.uniform(-1, 1, count).astype(np.float32)
+
+    def _predict_origins(self, origins: Indexes) -> ModelForecasts:
+        """One pass of the expert over the history is cheaper than one for each origin."""
+        window = build_window(self._history, self._horizon, is_training=False)
+        columns = origins[:, None] + np.arange(1 - MODEL_ORIGIN_COUNT, 1)
+        model, parameters = self._expert.model, self._expert.parameters
+        forecasts = model.predict_loads(parameters, window)[0][:, columns.clip(0)]
+        forecasts *= window.scales
+        forecasts[:, columns < 0] = np.nan
+        return select_model_forecasts(forecasts.swapaxes(0, 1))
