@@ -12,7 +12,7 @@ from meshfl.learning import forecaster
 from meshfl.learning.rounding import MAX_COARSE_RATIO, round_coarsely, round_readings
 from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
 
-MODELS = ["linear", "mlp", "examples.custom_model:TrendModel"]
+MODELS = ["analog", "linear", "mlp", "examples.custom_model:TrendModel"]
 
 
 def build_histories(seed):

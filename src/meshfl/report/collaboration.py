@@ -70,9 +70,7 @@ def compare_by_history(
             )
             for batch in batches
         )
-        workers = create_workers(
-            replay_count * fleet.step_count, settings.horizon, replay_count * origin_count
-        )
+        workers = create_workers(replay_count * fleet.step_count, settings.horizon)
         results = iter(list(workers(tasks)))
     comparison = {}
     for name, members in ranges.items():

@@ -30,10 +30,10 @@ GLOBAL_TRAINING_DEVICE_COUNT = 600
 OVERHEAD_LEAD_COUNT = 12
 MIN_PARALLEL_LEAD_COUNT = 19_200_000
 MAX_WORKER_COUNT = 12
-# A served forecast costs as much as this many leads.
-SERVED_FORECAST_LEAD_COUNT = 2000
-# The serving path is therefore replayed at this many origins per device, or at more if that gives
-# fewer forecasts than MIN_SERVED_FORECAST_COUNT.
+# A row of the predictions file costs as much as this many leads, for its served forecast.
+PREDICTION_LEAD_COUNT = 2000
+# Without that file, the serving path is therefore replayed at this many origins per device, or at
+# more if that gives fewer forecasts than MIN_SERVED_FORECAST_COUNT.
 SERVED_ORIGIN_COUNT = 32
 MIN_SERVED_FORECAST_COUNT = 2048
 
@@ -161,8 +161,8 @@ def evaluate_models(
             delayed(evaluator.evaluate_batch)(batch, *served[batch.rows[0]])
             for batch in load_batches(fleet, settings, rows, keys)
         )
-        served_count = len(rows) * min(origin_count, held_out_count)
-        workers = create_workers(len(rows) * fleet.step_count, settings.horizon, served_count)
+        prediction_count = len(rows) * held_out_count if writer else 0
+        workers = create_workers(len(rows) * fleet.step_count, settings.horizon, prediction_count)
         for result in workers(tasks):
             for method, batch_errors in result.errors.items():
                 errors[method] |= batch_errors
@@ -212,11 +212,11 @@ def count_served_origins(device_count: int) -> int:
     return max(SERVED_ORIGIN_COUNT, MIN_SERVED_FORECAST_COUNT // max(device_count, 1))
 
 
-def create_workers(reading_count: int, horizon: int, served_count: int = 0) -> Parallel:
+def create_workers(reading_count: int, horizon: int, prediction_count: int = 0) -> Parallel:
     """Return a process pool, or for little work a loop in this process."""
     worker_count = min(cpu_count(), MAX_WORKER_COUNT)
     lead_count = reading_count * (horizon + OVERHEAD_LEAD_COUNT)
-    is_parallel = lead_count + served_count * SERVED_FORECAST_LEAD_COUNT >= MIN_PARALLEL_LEAD_COUNT
+    is_parallel = lead_count + prediction_count * PREDICTION_LEAD_COUNT >= MIN_PARALLEL_LEAD_COUNT
     return Parallel(worker_count if is_parallel else 1, return_as="generator", max_nbytes=None)
 
 
