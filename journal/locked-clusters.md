@@ -20,7 +20,7 @@ The record says who is a member. `get_lock` derives a cluster's lock from its en
 join a locked cluster is listed in `ClusterEntry.learners`, and no count or label includes it. So the majority rule, the roll
 calls and the member table are unchanged. A learner becomes a member by the ordinary join.
 
-Members never enter or leave a locked cluster, and learners follow their signatures. The flag and the rules that set
+Full members never enter or leave a locked cluster, and learners follow their signatures. The flag and the rules that set
 it are deleted, and so is the exception that gave a frozen cluster no longer write timeout.
 
 ## Decisions
@@ -28,7 +28,7 @@ it are deleted, and so is the exception that gave a frozen cluster no longer wri
 | Question | Choice | Rejected |
 |---|---|---|
 | Where is a learner recorded? | A set in the cluster's entry | Nowhere, as a device's own choice: more devices would report a cluster than its epoch counts. A label in the member table: each count would have to exclude it |
-| Is a device without a signature a member? | No, in any cluster. It has no evidence for its cluster | As a member, a sensor that was installed in the two days before a freeze stays in the largest cluster until the resume |
+| Is a device without a signature a member? | In an unlocked cluster, a provisional one: `ClusterEntry.provisional` lists it, and no lock holds it | As a full member, a sensor that was installed in the two days before a freeze stays in the largest cluster until the resume. As a learner, see below |
 | May a member of another cluster enter as a learner? | No | A seasonal drift toward old landmarks would dissolve a training cluster into a frozen one |
 | Which version may a learner serve? | Any from the entry's `learner_floor` on; see below | Only one from its join on, as members do. A cluster without its majority commits none |
 | Who returns as a member? | A device that the table may count (`UNKNOWN`), or that `recover` labeled as a former member | As learners, replaced disks could not restore a majority, and lost members would drift away |
@@ -56,6 +56,9 @@ the survey's existing threshold. A new kind therefore waits as learners for up t
 
 ## What failed
 
+At first, every device without a signature was a learner, which needed no provisional members. That passed 760 schedules. But with
+220 such devices cut off, a cluster saved a version with 200 of the 440 devices that reported it, although it had never been locked.
+
 Using one set of closed clusters for moves, surveys and choices looked simpler. After a blackout it delayed a due survey by an
 epoch, so devices first served the wrong cluster. After a change of the horizon it pinned all members, and a new cluster started
 empty. A survey has its own check, since the proposer discards it if its wave shows another locked cluster. So `select_closed_ids` has two cases.
@@ -63,8 +66,9 @@ empty. A survey has its own check, since the proposer discards it if its wave sh
 ## Cost
 
 - A member whose load changes stays in a locked cluster, as before.
-- Learners train two or three epochs after a lock ends. A device that joins by a retry trains one epoch later than before.
-- Each record lists all learners, in up to 2 bytes each. It travels as a delta, but a large radio fleet's learners cannot choose anonymously.
+- Learners train two or three epochs after a lock ends.
+- Each record lists all learners and provisional members, in up to 2 bytes each. It travels as a delta, but in a large radio fleet
+  they cannot choose anonymously, and each confirmation is one more request. This was not measured at scale.
 - A cluster whose members are dead keeps its fitting learners from training until the operator revokes or replaces those members.
 - While a member table fills, a blank device without a label joins by its signature, as a member.
 - Mature outliers of a locked cluster's own kind can form a cluster, whose identifier wins a later merge if it is larger.

@@ -9,6 +9,6 @@
 **Undone attempt.** The durable state held that flag. An independent test of clustering then found that one boot without reading files
 set it for established members. Drifted ones left, which ended the frozen cluster.
 
-**Fix.** With [locked clusters](locked-clusters.md), the record lists a sensor without a signature as a learner, which may leave.
+**Fix.** With [locked clusters](locked-clusters.md), the record lists a sensor without a signature as a provisional member, which may leave.
 
 **Test.** `test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart` in `tests/simulator/test_drifting_clusters.py`.

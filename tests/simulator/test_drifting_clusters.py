@@ -8,6 +8,7 @@ import pytest
 from meshfl.clustering.encoding import IMBALANCE_INDEX, encode_signatures
 from meshfl.clustering.partition import decode_partition
 from meshfl.membership.drift import DriftMonitor
+from meshfl.membership.member_entries import count_serving_members
 from meshfl.protocol.history import Propose
 from meshfl.protocol.policy import SetSettings
 from meshfl.protocol.records import decode_indexes
@@ -127,13 +128,14 @@ def test_a_first_signature_moves_a_device_in_a_frozen_fleet(monkeypatch):
         simulation.run_for(4)
         cluster_id, members = find_smallest_cluster(simulation)
         set_paused(simulation, None, [], is_frozen=True, is_paused=True)
-        # The device stays a learner, so its second signature moves it back.
+        # The device becomes a learner, so its second signature moves it back.
         for signature, learners in ((final[39], [39]), (final[0], [])):
             signatures[39] = signature
             report_changes([39])
             simulation.run_for(10)
             assert group_members(simulation)[cluster_id] == members + learners
             assert get_cluster_entry(simulation, cluster_id).member_count == len(members)
+            assert sum(count_serving_members(get_newest_epoch(simulation))) == 40
     check_promises(simulation)
 
 
@@ -266,7 +268,7 @@ def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypa
         simulation.run_for(4)
         cluster_id, members = find_smallest_cluster(simulation)
         (frozen_id,) = group_members(simulation).keys() - {cluster_id}
-        # This signature makes device 38 a member, while device 39 stays a learner.
+        # This signature confirms device 38, while device 39 stays a provisional member.
         signatures[38] = final[0]
         report_changes([38])
         simulation.run_for(5)

@@ -1,4 +1,4 @@
-"""The devices that join a locked cluster, or have no signature, are learners."""
+"""The devices that join a locked cluster are learners."""
 
 from contextlib import contextmanager
 
@@ -163,4 +163,31 @@ def test_a_majority_of_two_members_admits_a_third(monkeypatch):
         set_running(simulation, [4], True)
         simulation.run_for(8)
         assert simulation.get_statuses()[4].state == "training"
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("is_anonymous", [False, True])
+def test_a_member_is_provisional_until_its_signature_selects_its_cluster(monkeypatch, is_anonymous):
+    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+    final = list(draw_groups(24, 12))
+    signatures = [None, None, *final[2:]]
+    report_changes = control_signatures(monkeypatch, signatures)
+
+    def list_members():
+        entries = get_newest_epoch(simulation).record.clusters
+        return sorted((e.member_count, list(decode_indexes(e.provisional))) for e in entries)
+
+    with start_simulation(LightFleet(36, 1, mean_degree=20)) as simulation:
+        simulation.run_for(4)
+        assert list_members() == [(12, []), (24, [0, 1])]
+        set_running(simulation, [1], False)
+        signatures[30:] = draw_groups(0, 0, 6)
+        report_changes(list(range(30, 36)))
+        simulation.run_for(8)
+        assert list_members() == [(6, []), (6, []), (24, [0, 1])]
+        signatures[:2] = final[0], final[24]
+        report_changes([0])
+        set_running(simulation, [1], True)
+        simulation.run_for(8)
+        assert list_members() == [(6, []), (7, []), (23, [])]
     check_promises(simulation)

@@ -68,11 +68,9 @@ def test_the_first_record_counts_the_devices_without_a_signature(monkeypatch):
     monkeypatch.setattr(LightWorkload, "compute_signatures", omit_signatures)
     with start_simulation(LightFleet(90, 3, 2)) as simulation:
         run_until_partition(simulation)
-        epoch = get_newest_epoch(simulation)
+        entries = get_newest_epoch(simulation).record.clusters
         simulation.run_for(3)
-        counts = dict(zip(epoch.cluster_indexes, count_serving_members(epoch), strict=True))
-        assert counts == get_true_counts(simulation)
-        assert [list(devices) for devices in epoch.learners.values()] == [list(range(0, 90, 3))]
+        assert {e.head.cluster_id: e.member_count for e in entries} == get_true_counts(simulation)
 
 
 def test_devices_that_die_between_the_survey_and_their_choice_are_counted_once_they_return():

@@ -66,7 +66,7 @@ def recount_members(
         for head in parent.heads:
             number = get_cluster_number(head.cluster_id)
             absent = (former_members.get(number, BitMap()) | expand_ranges(head.joiners)) - reported
-            members[number] = (absent | current[head.cluster_id]) & roster - learners
+            members[number] = (absent | current[head.cluster_id] - learners) & roster
         joining = _list_joiners(record) - _list_joiners(parent)
         surplus += len(unlabeled & joining | (unlabeled - expand_ranges(record.roster)))
         if record.parent_hash != parent.epoch_hash:

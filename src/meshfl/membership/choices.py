@@ -2,8 +2,8 @@
 
 A device answers with its index, which gives it a label in the member table, or anonymously, which
 gives it UNKNOWN. Either way, exactly one cluster counts it. A silent device stays counted in its
-former cluster, which it holds until it returns, or if that ends, in its successor. A learner always
-answers with its index.
+former cluster, which it holds until it returns, or if that ends, in its successor. A learner or a
+provisional member always answers with its index.
 """
 
 from collections import Counter
@@ -49,9 +49,7 @@ def build_choice(
         return None
     cluster_index = membership.choose_cluster(head, request.partition)
     cluster_id = decode_partition(request.partition).cluster_ids[cluster_index]
-    is_learner = cluster_id != membership.get_recorded_cluster(head) and (
-        membership.signature is None or cluster_id in select_closed_ids(head, request.partition)
-    )
+    is_newcomer = cluster_id != membership.get_recorded_cluster(head)
     device = encode_vote(index, VoterStatus.CONFIRMED)
     # The record may not admit a device that is outside the roster.
     is_anonymous = request.is_anonymous and not is_first_wave and index in head.roster
@@ -59,11 +57,14 @@ def build_choice(
     if (former_id := membership.get_counted_cluster(head)) and not membership.is_learner:
         is_unlabeled = is_anonymous and head.get_label(index) == UNKNOWN
         moves = {(head.cluster_indexes[former_id], cluster_index, is_unlabeled): 1}
-    if is_learner:
-        return ChoiceAnswer(Votes(device, 1, learners={cluster_index: device}), None, moves)
+    own = {cluster_index: device}
+    if is_newcomer and cluster_id in select_closed_ids(head, request.partition):
+        return ChoiceAnswer(Votes(device, 1, learners=own), None, moves)
+    if is_newcomer and membership.signature is None:
+        return ChoiceAnswer(Votes(device, 1, members=own, joiners=own), None, moves)
     if is_anonymous:
         return ChoiceAnswer(Votes(device, 1), {cluster_index: 1}, moves)
-    return ChoiceAnswer(Votes(device, 1, members={cluster_index: device}), None, moves)
+    return ChoiceAnswer(Votes(device, 1, members=own), None, moves)
 
 
 def merge_choices(parts: Sequence[ChoiceAnswer], is_compact: bool = False) -> ChoiceAnswer:
@@ -91,7 +92,7 @@ def apply_choices(
     )
     cluster_ids = decode_partition(partition).cluster_ids
     identified = decode_vote_sets(choices.votes.members)
-    learning = decode_vote_sets(choices.votes.learners)
+    learning, defaulting = map(decode_vote_sets, (choices.votes.learners, choices.votes.joiners))
     # Two boots of a device may have answered. The later label in `labeled` takes precedence.
     labeled = {UNCOUNTED: BitMap().union(*learning.values())} | identified
     table = repartition_table(record.member_table, successors, heard, labeled)
@@ -106,9 +107,11 @@ def apply_choices(
         waiting, carried_count = BitMap(), 0
         learners = unassigned & learning.get(index, BitMap())
         unassigned -= learners
+        provisional = BitMap(select_labeled(table, index)) & defaulting.get(index, BitMap())
         for old_index in (i for i, successor in enumerate(successors) if successor == index):
             waiting |= decode_indexes(record.clusters[old_index].joiners) - heard
             learners |= decode_indexes(record.clusters[old_index].learners) - heard
+            provisional |= decode_indexes(record.clusters[old_index].provisional) - heard
             heard_count = unlabeled_counts[old_index]
             carried_count += max(0, _count_unlabeled_members(head, old_index) - heard_count)
         member_count = (
@@ -124,6 +127,7 @@ def apply_choices(
             joiners=encode_indexes(waiting),
             learners=former.learners,
             learner_floor=former.learner_floor,
+            provisional=encode_indexes(provisional),
         )
         entries.append(set_learners(entry, learners, head))
     return replace(

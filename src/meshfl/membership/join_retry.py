@@ -2,7 +2,7 @@
 
 A device serves no version until a record counts it. Behind a failing link, it can miss several
 collect waves in a row. It then sends its request to the root after each commit, whenever that
-reaches it, and the root's next record lists it as a learner.
+reaches it, and the root adds the request to its next record.
 
 A relay forwards each request once per parent, and merges those that arrive during a pause. The
 pause grows by one hop time per message, so n messages span at least n * (n - 1) / 2 hop times.

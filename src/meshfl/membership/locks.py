@@ -3,6 +3,9 @@
 It keeps its identifier, chain, landmarks and members, whatever their signatures say. A device that
 joins it is a learner: it serves the head, but does not count toward the majority, train or witness.
 For example, 3 connected members of 10 and 12 learners commit no version.
+
+A device without a signature is in the largest cluster by default. As a member, it is provisional:
+it counts toward the majority, but follows its first signatures as a learner does.
 """
 
 from collections.abc import Sequence

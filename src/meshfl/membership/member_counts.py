@@ -39,8 +39,8 @@ class Attendance(NamedTuple):
     joiners: Mapping[int, AbstractBitMap]
     # The members among `heard`, for each cluster with a roll call.
     roll_calls: Mapping[int, AbstractBitMap]
-    # The devices that ask to join only as learners.
-    learners: Mapping[int, AbstractBitMap] = {}
+    # Those that ask to join, and may have no signature.
+    provisional: Mapping[int, AbstractBitMap] = {}
 
 
 class MemberCounter:

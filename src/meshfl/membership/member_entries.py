@@ -20,7 +20,9 @@ def plan_members(
     roster, clusters = attendance.devices, range(len(head.record.clusters))
     listed = [decode_indexes(entry.joiners) for entry in head.record.clusters]
     heard = {i: listed[i] & attendance.heard | _get_set(attendance.roll_calls, i) for i in clusters}
-    table = update_table(head, roster, heard)
+    # A learner that was a provisional member keeps that label until it has voted as a learner.
+    heard_learners = BitMap().union(*head.learners.values()) & attendance.heard
+    table = update_table(head, roster, {**heard, UNCOUNTED: heard_learners})
     old_groups, groups = group_by_label(head.member_table), group_by_label(table)
     leavers = {}
     for index in clusters:
@@ -67,13 +69,21 @@ def _admit_joiners(
     for index, entry in enumerate(entries):
         # These may be members that return, so no lock excludes them.
         returning = _get_set(groups, UNKNOWN) | _get_set(groups, FORMER_MEMBER_OFFSET + index)
-        admitted = _list_requests(attendance, index) & returning
-        if admits_members(entry, policy):
-            admitted |= _get_set(attendance.joiners, index)
-        admitted &= unlisted
+        provisional = decode_indexes(entry.provisional)
+        admitted = (_list_requests(attendance, index) & unlisted) - provisional
+        if not admits_members(entry, policy):
+            admitted &= returning
         unlisted -= admitted
-        joiners = encode_indexes(decode_indexes(entry.joiners) | admitted)
-        admitting.append(replace(entry, joining_count=len(admitted), joiners=joiners))
+        # A request with a signature confirms a provisional member.
+        provisional = (provisional | admitted - returning) - _get_set(attendance.joiners, index)
+        admitting.append(
+            replace(
+                entry,
+                joining_count=len(admitted),
+                joiners=encode_indexes(decode_indexes(entry.joiners) | admitted),
+                provisional=encode_indexes(provisional & attendance.devices),
+            )
+        )
     return admitting
 
 
@@ -83,17 +93,21 @@ def _admit_learners(
     groups: Mapping[int, AbstractBitMap],
     head: Epoch,
 ) -> tuple[ClusterEntry, ...]:
-    """Grant the remaining requests of the devices that no cluster counts as members."""
+    """Grant the remaining requests of the devices that are no members, or provisional ones."""
     uncounted = (groups[label] for label in groups if FORMER_MEMBER_OFFSET <= label <= UNCOUNTED)
-    unassigned = (BitMap().union(*uncounted) & attendance.devices) - _list_joiners(entries)
+    listed = (decode_indexes(devices) for e in entries for devices in (e.learners, e.provisional))
+    unassigned = (BitMap().union(*uncounted, *listed) & attendance.devices) - _list_joiners(entries)
     admitted = []
     for index in range(len(entries)):
         admitted.append(unassigned & _list_requests(attendance, index))
         unassigned -= admitted[index]
-    return tuple(
-        set_learners(entry, unassigned & decode_indexes(entry.learners) | added, head)
-        for entry, added in zip(entries, admitted, strict=True)
-    )
+    moved, result = _list_joiners(entries).union(*admitted), []
+    for entry, added in zip(entries, admitted, strict=True):
+        provisional = decode_indexes(entry.provisional) - (moved - decode_indexes(entry.joiners))
+        learners = unassigned & decode_indexes(entry.learners) | added
+        entry = replace(entry, provisional=encode_indexes(provisional))
+        result.append(set_learners(entry, learners, head))
+    return tuple(result)
 
 
 def set_learners(entry: ClusterEntry, learners: AbstractBitMap, head: Epoch) -> ClusterEntry:
@@ -114,7 +128,7 @@ def count_serving_members(epoch: Epoch) -> list[int]:
     has a mover in its former cluster until the next.
     """
     groups, entries = group_by_label(epoch.member_table), epoch.record.clusters
-    movers = BitMap()
+    movers = BitMap().union(*epoch.learners.values())
     for entry in entries:
         # A joiner of an earlier epoch is silent, and may still hold its former cluster.
         if entry.joining_count == len(joiners := decode_indexes(entry.joiners)):
@@ -132,7 +146,7 @@ def _list_joiners(entries: Sequence[ClusterEntry]) -> BitMap:
 
 
 def _list_requests(attendance: Attendance, index: int) -> AbstractBitMap:
-    return _get_set(attendance.joiners, index) | _get_set(attendance.learners, index)
+    return _get_set(attendance.joiners, index) | _get_set(attendance.provisional, index)
 
 
 def _get_set(sets: Mapping[int, AbstractBitMap], key: int) -> AbstractBitMap:

@@ -8,8 +8,8 @@ counted, or whose signature selects another cluster, asks with its vote in a col
 reports leaving its former cluster afterwards and only once. A lost message or an old disk thus
 leaves a count too high, never too low.
 
-A device is a learner until it has a signature and its cluster admits members. Every record names
-its learners, and none counts them as members; see meshfl.membership.locks.
+Every record names its learners and its provisional members; see meshfl.membership.locks. Both ask
+to join their own cluster once it admits members.
 """
 
 from collections.abc import Collection
@@ -20,7 +20,7 @@ from meshfl.clustering.partition import decode_partition
 from meshfl.membership.locks import admits_members, select_closed_ids, select_omitted_ids
 from meshfl.membership.partition_ids import compute_partition_id, list_carried_partitions
 from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
-from meshfl.protocol.records import Epoch, get_cluster_number
+from meshfl.protocol.records import Epoch, decode_indexes, get_cluster_number
 
 # A new root may recover the record of a former one, so a device keeps its choices for several.
 MAX_CHOICE_COUNT = 4
@@ -86,9 +86,9 @@ class Membership:
         return self.cluster_id if self.is_counted and is_current else None
 
     def get_recorded_cluster(self, head: Epoch) -> str | None:
-        """Return the cluster that has the device as a member, or had it until `meshfl recover`."""
+        """Return the cluster whose lock would hold the device; after `recover`, its former one."""
         if self.is_counted:
-            return None if self.is_learner else self.cluster_id
+            return None if self.is_learner or self._is_provisional(head) else self.cluster_id
         label = head.get_former_label(self.index)
         return None if label is None else head.record.clusters[label].head.cluster_id
 
@@ -128,12 +128,11 @@ class Membership:
         if not self.is_counted or self.cluster_id is None:
             return self.cluster_id
         self.select_own_cluster(head)
-        if self.signature is None:
-            return None
+        if self.signature is not None and self.own_cluster_id != self.cluster_id:
+            return self.own_cluster_id
         entry = head.record.clusters[head.cluster_indexes[self.cluster_id]]
-        is_promotable = self.is_learner and admits_members(entry, head.record.policy)
-        is_due = is_promotable or self.own_cluster_id != self.cluster_id
-        return self.own_cluster_id if is_due else None
+        is_due = self._awaits_promotion(head) and admits_members(entry, head.record.policy)
+        return self.cluster_id if is_due else None
 
     def open_request(self, target: str | None) -> None:
         self._requested_id, self.has_asked = target, True
@@ -154,7 +153,8 @@ class Membership:
         if label < UNCOUNTED:
             cluster_id = epoch.record.clusters[label].head.cluster_id
             was_member = self.is_counted and not was_learner
-            if self._requested_id == cluster_id and was_member and not is_new_partition:
+            has_moved = self._requested_id == cluster_id != previous_id
+            if has_moved and was_member and not is_new_partition:
                 self.former_cluster_index = self.cluster_index
             self.is_counted = True
             self._is_rule_applied &= cluster_id == self.own_cluster_id and not is_new_partition
@@ -170,10 +170,17 @@ class Membership:
         self.cluster_id, self.cluster_index = cluster_id, epoch.cluster_indexes[cluster_id]
         self.cluster_mask = 1 << self.cluster_index
         has_report = self.choose_target(epoch) or self.former_cluster_index is not None
-        # A learner with a signature waits for a record in which its cluster admits members.
-        is_waiting = has_report or (self.is_learner and self.signature is not None)
+        is_waiting = has_report or self._awaits_promotion(epoch)
         self.is_settled = self.is_signature_known and self._is_rule_applied and not is_waiting
         return previous_id != cluster_id
+
+    def _is_provisional(self, head: Epoch) -> bool:
+        index = head.cluster_indexes.get(self.cluster_id or "")
+        listed = b"" if index is None else head.record.clusters[index].provisional
+        return bool(listed) and self.index in decode_indexes(listed)
+
+    def _awaits_promotion(self, head: Epoch) -> bool:
+        return self.is_learner or (self.signature is not None and self._is_provisional(head))
 
     def _find_unlabeled_cluster(self, epoch: Epoch) -> str | None:
         """Return the cluster that counts the device, whose label is UNKNOWN, if that is certain."""
@@ -194,10 +201,11 @@ class Membership:
             largest = max(epoch.record.clusters, key=lambda entry: entry.member_count)
             former_id = self._find_former_cluster(epoch.cluster_indexes)
             return self.get_recorded_cluster(epoch) or former_id or largest.head.cluster_id
-        # A learner may be in its cluster by default, so no hysteresis keeps it there.
-        preferred = None if self.is_learner else current_id
+        # Such a device may be in its cluster by default, so no hysteresis keeps it there.
+        is_newcomer = self._awaits_promotion(epoch)
+        preferred = None if is_newcomer else current_id
         cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, preferred)
-        if cluster_id != current_id or (self.is_learner and self.is_outlier):
+        if cluster_id != current_id or (is_newcomer and self.is_outlier):
             # The result depends on the locks, so each epoch decides again.
             self._is_rule_applied = False
             closed_ids = select_closed_ids(epoch)
@@ -218,7 +226,7 @@ class Membership:
         recorded_id = self.get_recorded_cluster(head)
         if recorded_id in closed_ids and recorded_id in decode_partition(partition).cluster_ids:
             return recorded_id
-        is_member = self.is_counted and not self.is_learner
+        is_member = self.is_counted and recorded_id is not None
         if closed_ids and not is_member and fits_nearest_landmark(partition, self.signature):
             closed_ids = ()
         return assign_cluster(partition, self.signature, preferred, closed_ids)[0]

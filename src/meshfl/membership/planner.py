@@ -154,10 +154,12 @@ def _build_attendance(
     votes = answer.votes or Votes()
     answered_counts = {part.cluster_index: part.member_count for part in answer.training.sums}
     vote_sets = votes.leavers, votes.joiners, votes.members, votes.learners
-    leavers, joiners, members, learners = map(decode_vote_sets, vote_sets)
+    leavers, joiners, members, provisional = map(decode_vote_sets, vote_sets)
     for cluster_index, devices in retried.items():
-        learners[cluster_index] = devices | learners.get(cluster_index, devices)
-    return Attendance(roster, tally.confirmed, answered_counts, leavers, joiners, members, learners)
+        provisional[cluster_index] = devices | provisional.get(cluster_index, devices)
+    return Attendance(
+        roster, tally.confirmed, answered_counts, leavers, joiners, members, provisional
+    )
 
 
 def _get_surveyed_counts(survey: Survey) -> dict[int, int]:
@@ -233,6 +235,7 @@ def _restart_chains(entries: tuple[ClusterEntry, ...], renamed: bytes) -> tuple[
             joining_count=entry.joining_count,
             joiners=entry.joiners,
             learners=entry.learners,
+            provisional=entry.provisional,
         )
         for name, entry in pairs
     )

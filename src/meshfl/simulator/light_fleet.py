@@ -48,7 +48,7 @@ class LightFleet:
     aggregation_mode: AggregationMode = "shared-tree"
     # This share of the signatures lies a random part of the way to that new group.
     partial_drift_share: float = 0.0
-    # This share of the devices has no signature until a random epoch, so they start as learners.
+    # This share of the devices has no signature until a random epoch.
     late_signature_share: float = 0.0
 
 

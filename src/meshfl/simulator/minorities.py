@@ -78,6 +78,8 @@ class MinorityCheck:
         if commit.cluster_id is not None:
             learners = self._learners[commit.epoch, commit.cluster_id] = list_learners(record)
             members = [device for device in devices if device not in learners]
+            for device in learners & BitMap(devices):
+                self._commits.pop(device, None)
             self._commits.update(dict.fromkeys(members, commit))
             self._check_count(members, record, commit.cluster_id)
             if outsiders := BitMap(devices) - self._rosters[commit.epoch_hash] - self._revoked:
