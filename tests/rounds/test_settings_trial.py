@@ -58,7 +58,9 @@ def test_a_model_that_most_nodes_lack_is_refused_until_they_have_it(profile, fau
     check_promises(simulation)
 
 
-@pytest.mark.parametrize("values", [(("model", "linear"),), (("holidays", "DE"),)])
+@pytest.mark.parametrize(
+    "values", [(("model", FleetSettings(fleet_id="fleet").model),), (("holidays", "DE"),)]
+)
 def test_each_pending_change_has_its_own_trial(values):
     def fail_custom_model(settings):
         if settings.model == "custom:Model":
