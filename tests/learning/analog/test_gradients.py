@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from meshfl.learning.analog.examples import Examples, select_examples
+from meshfl.learning.analog.examples import select_examples
 from meshfl.learning.analog.inputs import Inputs
 from meshfl.learning.analog.loss import compute_gradients, compute_losses
 from meshfl.learning.analog.network import Stabilizers
@@ -20,9 +20,9 @@ from meshfl.learning.analog.pretraining_data import generate_examples
 def examples():
     examples = select_examples(generate_examples(np.random.default_rng(0)), slice(32))
     # The last targets lie beyond both knees of the loss.
-    examples.targets[-2:] += 100 * examples.error_units[-2:]
+    examples.targets[-2:] += np.array([[200], [-200]]) * examples.error_units[-2:]
     examples.targets[0, 0] = np.nan
-    return Examples(Inputs(*map(np.float64, examples.inputs)), *map(np.float64, examples[1:]))
+    return examples._replace(inputs=Inputs(*map(np.float64, examples.inputs)))
 
 
 @pytest.mark.parametrize("name", PARAMETER_SHAPES)

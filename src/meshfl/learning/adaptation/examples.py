@@ -10,9 +10,9 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.learning.analog.cluster_expert import ModelForecasts, select_model_forecasts
 from meshfl.learning.analog.examples import Examples, build_examples, draw_episodes, draw_examples
 from meshfl.learning.analog.forecast import MODEL_ORIGIN_COUNT
-from meshfl.learning.analog.inputs import ModelForecasts, select_model_forecasts
 from meshfl.learning.analog.windows import Indexes
 from meshfl.learning.arrays import Floats
 from meshfl.learning.forecaster import Forecaster

@@ -85,7 +85,7 @@ def measure_network_losses(
     sampler = ExampleSampler(expert, window, row, seed)
     origins = sampler.draw_origins(window.get_validation_origins(), VALIDATION_EXAMPLE_COUNT)
     totals = np.zeros(len(networks), np.float32)
-    for inputs, targets, _ in sampler.iterate_clean_examples(origins):
+    for inputs, targets, *_ in sampler.iterate_clean_examples(origins):
         forecasts = np.array([apply_network(network, inputs)[0] for network in networks])
         errors = np.nan_to_num(targets[..., None] - forecasts)
         losses = (errors * (_QUANTILE_LEVELS - (errors < 0))).sum(axis=-1).mean(axis=-1)

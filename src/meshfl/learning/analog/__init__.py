@@ -6,6 +6,6 @@ state, fits nothing ahead of a forecast, and computes each row of a batch from t
 
     forecast_loads(load_pretrained_parameters(), batch, horizon=4)
 
-Forecasts: windows.py -> history.py -> analogs.py and experts.py -> inputs.py -> network.py.
+Forecasts: windows.py -> history.py -> analogs.py, pairs.py, experts.py -> inputs.py -> network.py.
 Training: events.py -> examples.py -> loss.py -> optimizer.py, all driven by pretraining.py.
 """

@@ -27,33 +27,40 @@ class Autoregression(NamedTuple):
     correlations: Floats
 
 
-def compute_baseline(history: History, medians: Floats) -> Floats:
-    """Return [row, column]: the mean compressed load at that time on other days of that type."""
-    windows = history.windows
-    shape = len(medians), -1, windows.day_steps
+def compute_baselines(history: History, quantiles: Floats) -> tuple[Floats, Floats]:
+    """Return two means, [row, column], of the loads at that time on other days of that type.
+
+    The first is a trimmed mean of compressed loads. The second is a mean of scaled loads, which
+    keeps all but the highest peaks. `quantiles` is [level, row, 1], symmetric around the median.
+    """
+    windows, row_count = history.windows, len(history.loads)
+    shape = row_count, -1, windows.day_steps
     days = history.past_loads.reshape(shape)
     day_count = days.shape[1]
-    low, high = compute_quantiles(np.ascontiguousarray(days.swapaxes(1, 2)), [0.1, 0.9])
-    is_reading = days == days
-    # np.fmax turns the gaps into values, whose weight is 0.
-    deviations = np.fmin(np.fmax(days, fill_missing(low)[:, None]), high[:, None])
-    deviations -= medians[..., None]
+    low, high = compute_quantiles(days.swapaxes(1, 2), [0.1, 0.9])
+    lowest, median, highest = quantiles[[0, len(quantiles) // 2, -1], ..., None]
+    margins = (highest - lowest) / 3
+    # The terms are the weights, then the weighted deviations of each kind of load from the median.
+    terms = np.empty((3, *days.shape), np.float32)
     decays = np.exp(np.arange(1 - day_count, 1, dtype=np.float32) / _PROFILE_DECAY_DAYS)
-    weights = is_reading * decays[:, None]
+    np.multiply(days == days, decays[:, None], out=terms[0])
+    # np.fmax turns the gaps into values, whose weight is 0.
+    terms[1] = np.fmin(np.fmax(days, fill_missing(low)[:, None]), high[:, None]) - median
+    terms[2] = np.sinh(np.fmin(np.fmax(days, lowest - margins), highest + margins))
+    terms[2] -= np.sinh(median)
+    terms[1:] *= terms[0]
     is_rest_day = windows.is_rest_day.reshape(shape)
-
-    def sum_other_days(values: Floats) -> Floats:
-        total = values.sum(1, keepdims=True)
-        rest = (values * is_rest_day[:, :day_count]).sum(1, keepdims=True)
-        working = total - rest
-        sums = np.where(
-            is_rest_day, rest + _OTHER_TYPE_WEIGHT * working, working + _OTHER_TYPE_WEIGHT * rest
-        )
-        sums[:, :day_count] -= values
-        return np.asarray(sums)
-
-    means = sum_other_days(weights * deviations) / (sum_other_days(weights) + _OTHER_TYPE_WEIGHT**2)
-    return np.asarray(means.reshape(len(medians), -1) + medians)
+    rest = np.einsum("trds,rds->trs", terms, is_rest_day[:, :day_count].astype(np.float32))
+    rest = rest[:, :, None]
+    working = terms.sum(2, keepdims=True) - rest
+    sums = np.where(
+        is_rest_day, rest + _OTHER_TYPE_WEIGHT * working, working + _OTHER_TYPE_WEIGHT * rest
+    )
+    sums[:, :, :day_count] -= terms
+    means = sums[1:] / (sums[0] + _OTHER_TYPE_WEIGHT**2)
+    return (means[0] + median).reshape(row_count, -1), (means[1] + np.sinh(median)).reshape(
+        row_count, -1
+    )
 
 
 def forecast_series(series: Floats, leads: Indexes, max_lag: int) -> Autoregression:

@@ -66,22 +66,25 @@ class Episode:
         return np.tile(shape.astype(np.float32), len(self.readings) // self.day_steps)
 
 
-def inject_events(episode: Episode) -> None:
-    """Inject one event, and sometimes more."""
+def distort_episode(episode: Episode, is_short: bool, has_events: bool, is_coarse: bool) -> None:
+    """Shorten the history, inject one or two events, and imitate a meter that reports rarely."""
     random = episode.random
-    if episode.day_steps in (48, 96) and random.random() < 0.15:
+    if is_coarse and episode.day_steps in (48, 96):
         episode.repeat_count = episode.day_steps // int(episode.draw_choice(24, 24, 48))
-    count = 1 + (random.random() < 0.25)
-    # The order of _EVENT_SHARES lets a fault overwrite a change.
-    for index in np.sort(np.searchsorted(_CUMULATIVE_SHARES, random.random(count))):
-        _EVENTS[index](episode)
+    if is_short:
+        _shorten_history(episode)
+    if has_events:
+        count = 1 + (random.random() < 0.25)
+        # The order of _EVENT_SHARES lets a fault overwrite a change.
+        for index in np.sort(np.searchsorted(_CUMULATIVE_SHARES, random.random(count))):
+            _EVENTS[index](episode)
     if episode.repeat_count > 1:
-        if random.random() < 0.2:
+        if random.random() < 0.15:
             _inject_lone_faults(episode)
         _repeat_readings(episode)
 
 
-def shorten_history(episode: Episode) -> None:
+def _shorten_history(episode: Episode) -> None:
     day_steps = episode.day_steps
     min_steps = episode.draw_choice(1, day_steps / 4, *[2 * day_steps] * 4)
     length = max(round(episode.draw_size(min_steps, 28 * day_steps)), 1)
@@ -100,7 +103,7 @@ def _draw_constant(episode: Episode) -> Change:
 
 
 def _draw_factor(episode: Episode) -> Change:
-    return episode.draw_size(1.3, 12) ** episode.draw_choice(-1, 1), 0
+    return episode.draw_size(1.2, 12) ** episode.draw_choice(-1, 1), 0
 
 
 def _draw_outage(episode: Episode) -> Change:
@@ -167,6 +170,20 @@ def _inject_lasting_change(episode: Episode) -> None:
     episode.added_error_kw += 0.03 * float(np.mean(np.abs(offset)))
 
 
+def _inject_idle_day(episode: Episode) -> None:
+    """Keep the base load for one recent day or the current one, as on an unlisted holiday."""
+    loads, day_steps = episode.true_loads, episode.day_steps
+    midnight = episode.stop - 1 - (episode.first_slot - 1) % day_steps
+    start = midnight - day_steps * int(episode.draw_choice(0, 0, 0, 1, 1, 2, 7))
+    week = loads[midnight - 7 * day_steps : midnight]
+    if start >= episode.start and np.isfinite(week).any() and not episode.is_rest_day[start]:
+        base_kw = np.nanquantile(week, 0.1)
+        share = episode.draw_choice(0, 0.03, 0.15)
+        for values in episode.readings, loads:
+            values[start : start + day_steps] *= share
+            values[start : start + day_steps] += (1 - share) * base_kw
+
+
 def _inject_ended_change(episode: Episode) -> None:
     choice = episode.random.random()
     draw_change = (
@@ -200,6 +217,17 @@ def _inject_placeholders(episode: Episode) -> None:
         episode.readings[episode.draw_ended_run(0.25, 130 if run_count == 1 else 24)] = value
 
 
+def _inject_daily_code(episode: Episode) -> None:
+    """Repeat a huge error code at the same time on several days."""
+    value = episode.draw_choice(-1, 1, 1) * episode.peak_kw * episode.draw_size(200, 20_000)
+    day_steps, length = episode.day_steps, episode.draw_steps(0.1, 2.5)
+    stop = episode.stop - day_steps + episode.draw_steps(0.25, 20)
+    for _ in range(int(episode.draw_choice(2, 2, 2, 3)) if day_steps >= 24 else 0):
+        episode.readings[max(stop - length, 0) : max(stop, 0)] *= 0
+        episode.readings[max(stop - length, 0) : max(stop, 0)] += value
+        stop -= day_steps
+
+
 def _inject_stuck_value(episode: Episode) -> None:
     run = episode.draw_ended_run(3, 150)
     episode.readings[run] = episode.readings[run.start]
@@ -222,7 +250,11 @@ def _inject_gaps(episode: Episode) -> None:
     choice, readings = episode.random.random(), episode.readings[: episode.stop - 1]
     if choice < 0.4:
         stop = episode.stop - episode.draw_age(1)
-        readings[max(stop - episode.draw_steps(1, 700), 0) : stop] = np.nan
+        start = max(stop - episode.draw_steps(episode.draw_choice(1, 24), 700), 0)
+        readings[start:stop] = np.nan
+        if stop - start > 3 * episode.day_steps and choice < 0.15:
+            # The load was different before a long gap, as in another season.
+            _apply_change(episode.readings, _draw_change(episode), slice(start))
     elif choice < 0.6:
         readings[-episode.draw_steps(0.25, 6) - 1 :][: -int(episode.draw_choice(1, 2, 4))] = np.nan
     elif choice < 0.8:
@@ -256,12 +288,14 @@ _CHANGE_SHARES = {
 }
 _EVENT_SHARES = {
     _inject_lasting_change: 12,
+    _inject_idle_day: 1.5,
     _inject_ended_change: 3,
-    _inject_wrong_scale: 2.5,
+    _inject_wrong_scale: 3.5,
     _inject_stuck_value: 0.7,
-    _inject_placeholders: 2,
-    _inject_lone_faults: 3,
-    _inject_gaps: 2,
+    _inject_placeholders: 3,
+    _inject_daily_code: 0.4,
+    _inject_lone_faults: 4.5,
+    _inject_gaps: 2.5,
 }
 _CHANGES, _EVENTS = list(_CHANGE_SHARES), list(_EVENT_SHARES)
 _CUMULATIVE_CHANGE_SHARES, _CUMULATIVE_SHARES = (

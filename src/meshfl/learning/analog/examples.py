@@ -4,23 +4,20 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from meshfl.learning.analog.events import Episode, inject_events, shorten_history
+from meshfl.learning.analog.cluster_expert import ModelForecasts, select_model_forecasts
+from meshfl.learning.analog.events import Episode, distort_episode
 from meshfl.learning.analog.history import take_columns
-from meshfl.learning.analog.inputs import (
-    Inputs,
-    ModelForecasts,
-    build_inputs,
-    select_model_forecasts,
-)
-from meshfl.learning.analog.reductions import compute_mean
+from meshfl.learning.analog.inputs import Inputs, build_inputs
+from meshfl.learning.analog.reductions import compute_mean, compute_median, fill_missing
 from meshfl.learning.analog.windows import Indexes, Windows, cut_windows
 from meshfl.learning.arrays import Floats
 from meshfl.readings.series import SeriesBatch
 
 LEADS_PER_EXAMPLE = 6
 # Relative to the share of examples with events.
-_SHORT_HISTORY_SHARE = 0.8
+_SHORT_HISTORY_SHARE, _COARSE_METER_SHARE = 0.9, 0.25
 
 # Returns `model_forecasts`, as forecast_loads takes them, from the last column of a batch.
 ModelPredictor = Callable[[SeriesBatch], Floats]
@@ -31,6 +28,8 @@ class Examples(NamedTuple):
     # [example, lead], in units of `inputs.scales`: the true load or NaN, and a typical error.
     targets: Floats
     error_units: Floats
+    # [example]
+    has_events: NDArray[np.bool_]
 
 
 class Episodes(NamedTuple):
@@ -43,6 +42,7 @@ class Episodes(NamedTuple):
     # [example, lead]: indexes into the horizon, and a typical error in kW.
     lead_indexes: Indexes
     error_units: Floats
+    has_events: NDArray[np.bool_]
 
     @property
     def leads(self) -> Indexes:
@@ -84,17 +84,18 @@ def draw_episodes(
     true_loads = windows.loads.copy()
     max_leads = np.minimum([2, 4, 4, max(horizon // 4, 4), horizon, horizon], horizon)
     lead_indexes = random.integers(max_leads, size=(len(rows), LEADS_PER_EXAMPLE))
-    error_units = _estimate_errors(windows, lead_indexes + 1)
+    error_units = _estimate_errors(windows, np.arange(1, horizon + 1))
     has_reading = np.isfinite(true_loads[:, : windows.origin_column + 1]).any(1)
-    draws = random.random((len(rows), 2)) < (_SHORT_HISTORY_SHARE * event_share, event_share)
+    shares = event_share * np.array([_SHORT_HISTORY_SHARE, 1, _COARSE_METER_SHARE])
+    draws = random.random((len(rows), 3)) < shares
     for row in np.flatnonzero(has_reading & draws.any(1)):
         episode = Episode(windows, int(row), true_loads[row], random)
-        if draws[row, 0]:
-            shorten_history(episode)
-        if draws[row, 1]:
-            inject_events(episode)
+        distort_episode(episode, *draws[row])
         error_units[row] = episode.error_factor * error_units[row] + episode.added_error_kw
-    return Episodes(windows, true_loads, lead_indexes, error_units)
+    if event_share and horizon > LEADS_PER_EXAMPLE:
+        lead_indexes[:, -1] = _draw_peak_leads(windows, random)
+    error_units = np.take_along_axis(error_units, lead_indexes, 1)
+    return Episodes(windows, true_loads, lead_indexes, error_units, draws[:, 1])
 
 
 def predict_episodes(
@@ -128,22 +129,36 @@ def build_examples(episodes: Episodes, model: ModelForecasts | None) -> Examples
     return Examples(
         inputs,
         np.where(is_usable, episodes.targets / scales, np.float32(np.nan)),
-        np.where(is_usable, episodes.error_units / scales, np.float32(1)),
+        np.where(is_usable, episodes.error_units / np.abs(scales), np.float32(1)),
+        episodes.has_events,
     )
 
 
 def concatenate_examples(parts: Sequence[Examples]) -> Examples:
-    inputs, targets, error_units = zip(*parts, strict=True)
+    inputs, *fields = zip(*parts, strict=True)
     return Examples(
-        Inputs(*map(np.concatenate, zip(*inputs, strict=True))),
-        np.concatenate(targets),
-        np.concatenate(error_units),
+        Inputs(*map(np.concatenate, zip(*inputs, strict=True))), *map(np.concatenate, fields)
     )
 
 
 def select_examples(examples: Examples, rows: Indexes | slice) -> Examples:
     inputs = Inputs(*(values[rows] for values in examples.inputs))
-    return Examples(inputs, examples.targets[rows], examples.error_units[rows])
+    return Examples(
+        inputs, examples.targets[rows], examples.error_units[rows], examples.has_events[rows]
+    )
+
+
+def _draw_peak_leads(windows: Windows, random: np.random.Generator) -> Indexes:
+    """Prefer times of day with an unusual reading on a recent day, such as a timer's or a fault's.
+
+    The draw ignores the targets, so it biases no forecast.
+    """
+    origin, day_steps = windows.origin_column, windows.day_steps
+    columns = origin - day_steps + 1 + (windows.lead_offsets - 1) % day_steps
+    loads = take_columns(windows.loads, columns[..., None] - day_steps * np.array([0, 1, 2, 6]))
+    medians = compute_median(windows.loads[:, origin + 1 - 3 * day_steps : origin + 1])
+    distances = fill_missing(compute_mean(np.abs(loads - medians[:, None, None])))
+    return np.asarray(np.argmax(distances**2 / random.exponential(size=distances.shape), axis=1))
 
 
 def _estimate_errors(windows: Windows, leads: Indexes) -> Floats:

@@ -4,13 +4,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from meshfl.learning.analog.inputs import (
+from meshfl.learning.analog.cluster_expert import (
     MODEL_SCORED_LEAD,
     MODEL_SCORED_STEPS,
-    build_inputs,
     select_model_forecasts,
 )
-from meshfl.learning.analog.network import apply_network
+from meshfl.learning.analog.inputs import build_inputs, select_leads
+from meshfl.learning.analog.network import LOWER, apply_network
 from meshfl.learning.analog.windows import Indexes, count_history_columns, cut_windows
 from meshfl.learning.arrays import Floats
 from meshfl.learning.calendar import count_slots
@@ -20,7 +20,7 @@ from meshfl.readings.series import SeriesBatch
 
 MODEL_ORIGIN_COUNT = MODEL_SCORED_STEPS + MODEL_SCORED_LEAD + 1
 # Larger chunks would exceed the processor's cache, and raise the peak memory of a node.
-_MAX_CHUNK_ROWS, _MAX_CHUNK_LEADS = 24, 400
+_MAX_CHUNK_ROWS, _MAX_CHUNK_LEADS, _BLOCK_LEADS = 24, 800, 32
 _MAX_CLOCK_CHANGE_SECONDS = 7200
 
 
@@ -59,7 +59,13 @@ def forecast_loads(
         model = None if model_forecasts is None else select_model_forecasts(model_forecasts[rows])
         inputs = build_inputs(windows, windows.lead_offsets, model)
         # Readings that are all 0 or missing have no scale.
-        scales = np.where(inputs.scales > MIN_SCALE_KW, inputs.scales, 0)
-        loads = apply_network(parameters, inputs)[0] * scales[:, None, None]
+        scales = np.where(np.abs(inputs.scales) > MIN_SCALE_KW, inputs.scales, 0)
+        blocks = [
+            apply_network(parameters, select_leads(inputs, slice(start, start + _BLOCK_LEADS)))[0]
+            for start in range(0, horizon, _BLOCK_LEADS)
+        ]
+        loads = np.concatenate(blocks, 1) * scales[:, None, None]
+        # A negative scale swaps the quantiles.
+        loads[..., LOWER:].sort()
         forecasts[:, rows] = np.moveaxis(loads, -1, 0)
     return forecasts

@@ -31,7 +31,8 @@ class History:
     # [row, column] as in `windows`, and NaN after the origin: load / scale, and its asinh.
     scaled_loads: Floats
     loads: Floats
-    # [row]: the median magnitude in kW of the loads that are not 0.
+    # [row]: the median magnitude in kW of the loads that are not 0. It is negative for a device
+    # that only exports, which thus looks like one that only imports.
     scales: Floats
     # [row]: the usual change of the compressed load per step.
     units: Floats
@@ -65,6 +66,7 @@ def compress_history(windows: Windows) -> History:
     column_count = windows.origin_column + 1
     readings = windows.loads[:, :column_count]
     scales = np.fmax(compute_median(_drop_zeros(np.abs(readings))), np.float32(MIN_SCALE_KW))
+    scales *= np.where(np.fmax.reduce(readings, 1) > 0, 1, -1)
     scaled_loads = np.full(windows.loads.shape, np.nan, np.float32)
     scaled_loads[:, :column_count] = clip_scaled_loads(np.divide(readings, scales[:, None]))
     loads = np.arcsinh(scaled_loads)

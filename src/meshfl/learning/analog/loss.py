@@ -16,10 +16,11 @@ from meshfl.learning.codec import Parameters
 
 # For the median, the lower and the upper quantile.
 _QUANTILE_LEVELS = np.array([0.5, 0.1, 0.9], np.float32)
-_QUANTILE_WEIGHTS = np.array([2, 0.7, 0.7], np.float32)
-# In error units. Errors beyond its knee bias an output, so the mean's lies beyond nearly all peaks.
-_PINBALL_KNEE, _MEAN_KNEE = 6, 30
-_MEAN_WEIGHT = 0.03
+_QUANTILE_WEIGHTS = np.array([2, 1, 1], np.float32)
+# In error units. Errors beyond its knee bias an output, so without an injected event, the
+# mean's knee lies beyond nearly all peaks of a load.
+_PINBALL_KNEE, _MEAN_KNEE, _EVENT_MEAN_KNEE = np.array([6, 60, 8], np.float32)
+_MEAN_WEIGHT = 0.15
 
 
 def compute_losses(parameters: Parameters, examples: Examples) -> Floats:
@@ -56,9 +57,10 @@ def _score_forecasts(forecasts: Floats, examples: Examples) -> tuple[Floats, Flo
     pinball = np.minimum(pinball, _PINBALL_KNEE) + _PINBALL_KNEE * np.log(excess)
     slopes[..., MEDIAN:] = _QUANTILE_WEIGHTS * signs / excess
 
-    clipped = errors[..., MEAN].clip(-_MEAN_KNEE, _MEAN_KNEE)
-    excess = np.maximum(np.abs(errors[..., MEAN]) / _MEAN_KNEE, 1)
-    squares = clipped**2 / 2 + _MEAN_KNEE**2 * np.log(excess)
+    knees = np.where(examples.has_events, _EVENT_MEAN_KNEE, _MEAN_KNEE)[:, None]
+    clipped = errors[..., MEAN].clip(-knees, knees)
+    excess = np.maximum(np.abs(errors[..., MEAN]) / knees, 1)
+    squares = clipped**2 * (0.5 + np.log(excess))
     slopes[..., MEAN] = _MEAN_WEIGHT * clipped / excess
     losses = np.vecdot(pinball, _QUANTILE_WEIGHTS) + _MEAN_WEIGHT * squares
     return losses.mean(1), slopes * (targets == targets) / (units * targets.shape[1])

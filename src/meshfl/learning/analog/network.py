@@ -14,6 +14,7 @@ from meshfl.learning.analog.inputs import Inputs
 from meshfl.learning.analog.parameters import (
     EXPERT_COUNT,
     HEAD_COUNT,
+    MEAN_EXPERTS,
     MEAN_GATES,
     MEDIAN_GATES,
     OUTPUT_LAYER,
@@ -63,8 +64,9 @@ def apply_network(
     heads, attention_backward = _attend_to_analogs(parameters, gradients, inputs, pair_states)
     experts = np.concatenate([heads.means, inputs.simple_experts], -1)
     units = inputs.units[:, None, None]
-    differences = (experts[..., 1:] - experts[..., :1]) / units
     spreads = heads.spreads / units + 0.05
+    first_spreads = units * spreads[..., :1]
+    differences = (experts[..., 1:] - experts[..., :1]) / first_spreads
     features = [np.arcsinh(differences), np.log(spreads), lead_states, heads.summary]
     state, input_backward = _apply_layer(
         parameters, gradients, "input", np.concatenate(features, -1)
@@ -92,11 +94,11 @@ def apply_network(
             d_differences, d_spreads, d_lead_states, d_summary = np.split(
                 input_backward(hidden_backward(d_state)), splits, -1
             )
-            d_differences /= np.sqrt(1 + differences**2) * units
+            d_differences /= np.sqrt(1 + differences**2) * first_spreads
             d_experts[..., 1:] += d_differences
             d_experts[..., 0] -= d_differences.sum(-1)
             d_spreads /= spreads * units
-            d_spreads[..., 0] += d_first_spreads
+            d_spreads[..., 0] += d_first_spreads - np.vecdot(d_differences, differences)
             d_heads = _Heads(d_experts[..., :HEAD_COUNT], d_spreads, d_summary)
             encoding_backward(d_lead_states, attention_backward(d_heads, penalty))
         return {name: gradients[name] for name in names}
@@ -234,8 +236,8 @@ def _mix_experts(
     loads[..., MEDIAN] += center
     loads[..., LOWER:] += loads[..., MEDIAN, None]
     mean_gates = _compute_softmax(controls[..., MEAN_GATES], -1)
-    linear_heads = slice(HEAD_COUNT - 2, HEAD_COUNT)
-    mean_experts = np.concatenate([loads[..., MEDIAN, None], experts[..., linear_heads]], -1)
+    # Indexing would give a memory layout, and so a rounding, that depends on the number of rows.
+    mean_experts = np.concatenate([loads[..., MEDIAN, None], experts.take(MEAN_EXPERTS, -1)], -1)
     loads[..., MEAN] += np.vecdot(mean_gates, mean_experts)
 
     def backward(d_loads: Floats) -> tuple[Floats, Floats, Floats]:
@@ -253,7 +255,7 @@ def _mix_experts(
         d_gates = d_center * deviations + d_width * np.abs(deviations)
         d_controls[..., MEDIAN_GATES] = _propagate_softmax(gates, d_gates)
         d_experts = d_deviations + d_center * gates
-        d_experts[..., linear_heads] += d_mean_experts[..., 1:]
+        d_experts[..., MEAN_EXPERTS] += d_mean_experts[..., 1:]
         return d_controls, d_experts, d_width[..., 0] / 2
 
     return loads, backward

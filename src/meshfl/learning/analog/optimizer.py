@@ -7,7 +7,7 @@ from meshfl.learning.codec import Parameters
 
 _MOMENTUM = 0.95
 _SQUARE_DECAY = 0.99
-_WEIGHT_DECAY = 0.02
+_WEIGHT_DECAY = 0.03
 _BIAS_RATE_FACTOR = 0.3
 
 

@@ -7,12 +7,9 @@ import numpy as np
 import safetensors.numpy
 
 from meshfl.learning.analog.analogs import ANALOG_FEATURE_COUNT
-from meshfl.learning.analog.inputs import (
-    FORM_COUNT,
-    LEAD_FEATURE_COUNT,
-    PAIR_FEATURE_COUNT,
-    SIMPLE_EXPERT_COUNT,
-)
+from meshfl.learning.analog.experts import SIMPLE_EXPERT_COUNT
+from meshfl.learning.analog.inputs import LEAD_FEATURE_COUNT
+from meshfl.learning.analog.pairs import FORM_COUNT, PAIR_FEATURE_COUNT
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
 
@@ -23,9 +20,11 @@ PRETRAINED_PATH = Path(__file__).with_name("pretrained.safetensors")
 HEAD_COUNT = 6
 SPREAD_COUNT = HEAD_COUNT - 2
 EXPERT_COUNT = HEAD_COUNT + SIMPLE_EXPERT_COUNT
+# The mean combines the median with these experts, which average before the compression.
+MEAN_EXPERTS = [HEAD_COUNT - 2, HEAD_COUNT - 1, EXPERT_COUNT - 2, EXPERT_COUNT - 1]
 # The output layer gives an offset for each of the 4 outputs, then gates for the mean and median.
-MEAN_GATES = slice(4, 7)
-MEDIAN_GATES = slice(7, 7 + EXPERT_COUNT)
+MEAN_GATES = slice(4, 5 + len(MEAN_EXPERTS))
+MEDIAN_GATES = slice(MEAN_GATES.stop, MEAN_GATES.stop + EXPERT_COUNT)
 _ANALOG_WIDTH, _LEAD_WIDTH, _PAIR_WIDTH, _INPUT_WIDTH, _HIDDEN_WIDTH = 24, 32, 28, 40, 28
 
 _BIASED_SHAPES = {

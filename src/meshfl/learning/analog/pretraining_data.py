@@ -4,6 +4,7 @@ from functools import partial
 
 import numpy as np
 
+from meshfl.learning.analog.cluster_expert import MODEL_SCORED_STEPS, ModelForecasts
 from meshfl.learning.analog.examples import (
     Episodes,
     Examples,
@@ -13,7 +14,6 @@ from meshfl.learning.analog.examples import (
     predict_episodes,
 )
 from meshfl.learning.analog.forecast import MODEL_ORIGIN_COUNT
-from meshfl.learning.analog.inputs import MODEL_SCORED_STEPS, ModelForecasts
 from meshfl.learning.analog.windows import count_history_columns
 from meshfl.learning.arrays import Floats
 from meshfl.learning.calendar import build_calendar
@@ -33,7 +33,7 @@ _HOLIDAY_REGIONS = "", "", "US", "DE", "IL", "JP"
 _ORIGIN_DAYS = 21
 # Days from 1970 to the years in which a group may start.
 _FIRST_DAYS = 16_000, 19_000
-_EVENT_SHARE = 0.5
+_EVENT_SHARE = 0.4
 _MODEL_SHARE = 0.7
 _MODEL_ROUND_COUNT = 2
 

@@ -43,23 +43,31 @@ def compute_mean(values: Floats) -> Floats:
 
 def compute_quantiles(values: Floats, levels: Sequence[float]) -> Floats:
     """Return [level, ...]. A level between two values gives their mean."""
-    ordered = np.sort(values, axis=-1)
-    ranks = np.multiply.outer(
-        np.array(levels, np.float32), np.maximum(count_values(ordered) - 1, 0)
-    )
-    starts = np.arange(0, values.size, values.shape[-1]).reshape(values.shape[:-1])
-    low, high = (ordered.take(starts + f(ranks).astype(np.intp)) for f in (np.floor, np.ceil))
-    return np.asarray((low + high) / 2)
+    ordered, size = values.copy(), values.shape[-1]
+    ordered.sort()
+    levels_by_row = np.array(levels, np.float32).reshape(-1, *[1] * (values.ndim - 1))
+    starts = np.arange(0, values.size, size).reshape(values.shape[:-1])
+    # The counts are integers, so this product needs no protection from the other rows.
+    counts = (ordered == ordered).astype(np.float32) @ _get_span_matrix(size, (size,))[:, 0]
+    ranks = levels_by_row * np.maximum(counts - 1, 0)
+    low = ordered.take(starts + ranks.astype(np.intp))
+    low += ordered.take(starts + np.ceil(ranks).astype(np.intp))
+    return np.asarray(low / 2)
 
 
 def compute_median(values: Floats) -> Floats:
     return np.asarray(compute_quantiles(values, [0.5])[0])
 
 
+def split_columns(values: Floats) -> Floats:
+    """Convert [row, feature] to a sequence of features, each [row, 1]."""
+    return values.T[..., None]
+
+
 def stack_features(features: Sequence[ArrayLike], shape: tuple[int, ...], axis: int) -> Floats:
     """Broadcast each feature to `shape`, and stack them along `axis`. NaN becomes 0."""
     stacked = np.empty((*shape[:axis], len(features), *shape[axis:]), np.float32)
-    for destination, feature in zip(np.moveaxis(stacked, axis, 0), features, strict=True):
+    for destination, feature in zip(np.rollaxis(stacked, axis), features, strict=True):
         destination[...] = feature
     np.copyto(stacked, 0, where=stacked != stacked)
     return stacked

@@ -66,7 +66,7 @@ def _sum_households(region: Region, count: int) -> Values:
     for series in sums:
         size = round(region.draw_size(2, 200))
         series += households[random.permutation(count)[:size]].sum(0)
-        weather = np.exp(-region.draw_size(0.03, 0.25) * region.temperatures)
+        weather = np.exp(-region.draw_size(0.05, 0.3) * region.draw_lagged_temperatures())
         for index in range(count, size):
             shift = week_steps * (index // count) % region.step_count
             series += np.roll(households[index % count], shift) * weather
@@ -92,7 +92,14 @@ def _generate_substations(region: Region, count: int) -> Values:
 
 
 def _generate_patterns(region: Region, count: int) -> Values:
-    return np.array([sites.generate_pattern(region) for _ in range(count)])
+    patterns = [sites.generate_pattern(region) for _ in range(count)]
+    if region.draw_flag(0.35):
+        # A cluster of one kind, whose model knows more than each member's history.
+        share = region.draw_size(0.01, 0.3)
+        patterns = [
+            patterns[0] + share * own / (own.mean() + 0.01) * patterns[0].mean() for own in patterns
+        ]
+    return np.array([sites.add_noise(region, pattern) for pattern in patterns])
 
 
 def _generate_single_loads(region: Region, count: int) -> Values:
@@ -100,11 +107,11 @@ def _generate_single_loads(region: Region, count: int) -> Values:
 
 
 _FAMILY_SHARES: dict[Callable[[Region, int], Values], float] = {
-    _generate_households: 0.27,
+    _generate_households: 0.25,
     _sum_households: 0.12,
-    _generate_buildings: 0.19,
+    _generate_buildings: 0.18,
     _sum_buildings: 0.08,
     _generate_substations: 0.11,
-    _generate_patterns: 0.16,
-    _generate_single_loads: 0.07,
+    _generate_patterns: 0.18,
+    _generate_single_loads: 0.08,
 }

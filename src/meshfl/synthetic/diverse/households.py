@@ -40,13 +40,18 @@ def generate_charger(region: Region) -> Values:
 def generate_timer(region: Region) -> Values:
     """Return a load of 1 that runs at fixed times of day, for one step up to 14 hours."""
     random, days = region.random, np.flatnonzero(region.draw_active_days())
-    start, duration = random.uniform(0, 24), region.draw_size(0.15, 14)
+    start, duration = (
+        random.uniform(0, 24),
+        region.draw_size(0.15, 14 if region.draw_flag(0.7) else 1),
+    )
     if region.draw_flag(0.7):
         start, duration = (
             np.ceil(np.array([start, duration]) / region.step_hours) * region.step_hours
         )
     jitter = region.draw_size(0.02, 0.7) * region.draw_flag(0.3)
-    return region.integrate_pulses(24 * days + random.normal(start, jitter, len(days)), duration, 1)
+    # Single runs start up to 3 hours early or late.
+    jitters = np.where(random.random(len(days)) < 0.15 * region.draw_flag(0.3), 1.5, jitter)
+    return region.integrate_pulses(24 * days + random.normal(start, jitters), duration, 1)
 
 
 def _generate_activity(region: Region) -> Values:
@@ -77,7 +82,9 @@ def _generate_activity(region: Region) -> Values:
 def _generate_heating(region: Region, switch_hours: Values) -> Values:
     """Return a heat pump or a heater that follows the weather, and pauses while it is blocked."""
     random, power = region.random, region.draw_size(1, 8)
-    demand = np.exp(-region.draw_size(0.1, 0.45) * region.temperatures) * random.uniform(0.12, 0.55)
+    demand = np.exp(
+        -region.draw_size(0.1, 0.45) * region.draw_lagged_temperatures()
+    ) * random.uniform(0.12, 0.55)
     demand *= region.repeat_shape(1 + random.uniform(-0.8, 0.8) * region.draw_shape())
     is_released = np.ones(region.day_steps, np.bool_)
     for start in switch_hours[1:][random.random(len(switch_hours) - 1) < 0.35]:

@@ -34,13 +34,20 @@ class Region:
         return self.random.random() < probability
 
     def draw_noise(self, correlation_hours: float, is_heavy_tailed: bool = False) -> Values:
-        """Return a first-order autoregression with a variance of about 1."""
+        """Return autocorrelated noise with a variance of about 1."""
         shocks = self.random.standard_normal(self.step_count)
         if is_heavy_tailed:
             shocks *= 0.2 + 0.6 * self.random.standard_exponential(self.step_count)
         decay = np.exp(-self.step_hours / correlation_hours)
         shocks[0] /= np.sqrt(1 - decay**2)
-        return np.asarray(lfilter([np.sqrt(1 - decay**2)], [1, -decay], shocks))
+        # A reading is a mean over its step, which correlates successive changes.
+        lag_weight = decay * self.random.uniform(0, 0.6)
+        weights = np.array([1, lag_weight]) * np.sqrt(1 - decay**2) / (1 + lag_weight)
+        return np.asarray(lfilter(weights, [1, -decay], shocks))
+
+    def draw_volatility(self) -> Values:
+        """Return a factor for the size of noise, which changes over days and weeks."""
+        return np.exp(self.random.uniform(0, 0.6) * self.draw_smooth_noise(self.draw_size(30, 500)))
 
     def draw_smooth_noise(self, knot_hours: float) -> Values:
         """Return interpolated normal values, at a random phase to the day."""
@@ -60,9 +67,9 @@ class Region:
         choice = self.random.random()
         if choice < 0.35:
             return np.ones(self.day_count, np.bool_)
-        if choice < 0.75:
+        if choice < 0.7:
             return ~self.is_rest_day
-        is_active = np.arange(7) < 6 if choice < 0.87 else self.random.random(7) < 0.5
+        is_active = np.arange(7) < 6 if choice < 0.82 else self.random.random(7) < 0.45
         return is_active[self.weekdays]
 
     def draw_absences(self, interval_days: float, maximum_days: float) -> NDArray[np.bool_]:
@@ -93,6 +100,11 @@ class Region:
 
     def repeat_shape(self, shape: ArrayLike) -> Values:
         return np.tile(np.asarray(shape, np.float64), self.day_count)
+
+    def draw_lagged_temperatures(self) -> Values:
+        """Return the temperatures as the thermal mass of a building smooths them."""
+        decay, first = np.exp(-self.step_hours / self.draw_size(3, 50)), self.temperatures[0]
+        return np.asarray(first + lfilter([1 - decay], [1, -decay], self.temperatures - first))
 
     @cached_property
     def temperatures(self) -> Values:

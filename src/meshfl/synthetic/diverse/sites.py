@@ -60,14 +60,14 @@ def generate_building(region: Region, is_closed: Values) -> Values:
         region.draw_size(1, 8), is_heavy_tailed=True
     )
     noise = level * region.draw_size(0.25, 1.5) * region.draw_noise(0.3, is_heavy_tailed=True)
-    return np.asarray(loads * np.exp(level * drift + noise))
+    return np.asarray(loads * np.exp(level * drift + noise * region.draw_volatility()))
 
 
 def generate_plant(region: Region) -> Values:
     """Return shifts of production, with batches that start and stop at random."""
     random, production = region.random, np.zeros(region.step_count)
     days = np.flatnonzero(region.draw_active_days() & ~region.draw_absences(50, 10))
-    start = random.integers(4, 10)
+    start = random.choice([0, *range(4, 10)])
     for shift in range(random.integers(1, 4)):
         starts = 24 * days + random.normal(
             start + 8 * shift, region.draw_size(0.02, 0.5), len(days)
@@ -85,13 +85,18 @@ def generate_plant(region: Region) -> Values:
 def generate_solar_output(region: Region) -> Values:
     random = region.random
     clouds = region.draw_smooth_noise(22) + 0.5 * region.draw_smooth_noise(70)
-    clouds += region.draw_size(0.1, 0.9) * region.draw_noise(region.draw_size(0.3, 3))
+    clouds += region.draw_size(0.15, 1) * region.draw_noise(
+        region.draw_size(0.5, 5), is_heavy_tailed=True
+    )
     clearness = 1 / (1 + np.exp(random.uniform(-2.5, 0.5) - region.draw_size(0.4, 2.5) * clouds))
     return np.asarray(np.minimum(region.daylight * (0.1 + 0.9 * clearness), random.uniform(0.6, 2)))
 
 
 def generate_wind_output(region: Region) -> Values:
-    speeds = 0.8 * region.draw_smooth_noise(35) + 0.5 * region.draw_noise(12)
+    speeds = (
+        0.7 * region.draw_smooth_noise(region.draw_size(12, 50))
+        + 0.6 * region.draw_noise(12, is_heavy_tailed=True) * region.draw_volatility()
+    )
     speeds += 0.5 * region.draw_smooth_noise(250) + region.draw_size(0.03, 0.3) * region.draw_noise(
         0.7
     )
@@ -99,25 +104,39 @@ def generate_wind_output(region: Region) -> Values:
 
 
 def generate_pattern(region: Region) -> Values:
-    """Return a few daily peaks on weekly schedules, with noise of any size and correlation."""
+    """Return a few daily peaks on weekly schedules, without noise."""
     random = region.random
     loads = np.full(region.step_count, random.choice([0, 0.1, 0.3, 1, 1, 1]))
     if region.draw_flag(0.4):
         angles = (region.slot_hours - random.uniform(0, 24)) * np.pi / 12
         loads += region.draw_size(0.05, 3) * region.repeat_shape(1 + np.cos(angles))
-    for _ in range(random.integers(not loads.std(), 4)):
+    for _ in range(random.integers(not loads.any(), 4)):
         days = np.maximum(region.draw_active_days(), random.choice([0, 0, 0.3, 0.7]))
         loads += region.draw_size(0.1, 10) * np.outer(days, region.draw_shape()).ravel()
-    deviation = region.draw_size(0.003, 0.2)
+    if region.draw_flag(0.12):
+        # The whole site shuts down on some weekdays.
+        loads *= region.expand_days(np.maximum(region.draw_active_days(), random.choice([0, 0.15])))
+    return loads
+
+
+def add_noise(region: Region, pattern: Values) -> Values:
+    """Return `pattern` with drift and noise of any size and correlation."""
+    random, loads, deviation = region.random, pattern.copy(), region.draw_size(0.003, 0.2)
     if region.draw_flag(0.6):
         drift = deviation * region.draw_size(0.2, 3) * region.draw_noise(region.draw_size(1, 200))
         loads += drift * (loads if region.draw_flag(0.6) else loads.mean() * (loads > 0.01))
-    if region.draw_flag(0.07):
-        return np.asarray(loads * random.gamma(region.draw_size(0.7, 5), 1, region.step_count))
-    if region.draw_flag(0.07):
+    if region.draw_flag(0.15):
+        loads *= np.exp(deviation * region.draw_smooth_noise(region.draw_size(1, 30)))
+    if region.draw_flag(0.16):
+        loads *= np.exp(-random.uniform(0, 0.4) * region.draw_lagged_temperatures())
+        if region.draw_flag(0.5):
+            return np.asarray(loads * random.gamma(region.draw_size(0.7, 5), 1, region.step_count))
         return np.asarray(loads * random.lognormal(0, random.uniform(0.3, 1), region.step_count))
     noise = (
-        deviation * random.choice([0.2, 1, 1, 1, 4]) * region.draw_noise(region.draw_size(0.03, 1))
+        deviation
+        * random.choice([0.2, 1, 1, 1, 4])
+        * region.draw_noise(region.draw_size(0.03, 1))
+        * region.draw_volatility()
     )
     return np.asarray(
         loads * np.exp(noise) if region.draw_flag(0.75) else loads + loads.mean() * noise
@@ -125,19 +144,21 @@ def generate_pattern(region: Region) -> Values:
 
 
 def generate_single_load(region: Region) -> Values:
-    """Return a meter of one timer, charger, machine or generator, or a constant."""
+    """Return a meter of one timer, charger, machine or generator, or one without a daily cycle."""
     random, choice = region.random, region.random.random()
-    if choice < 0.45:
+    if choice < 0.42:
         loads = generate_timer(region) + region.draw_flag(0.3) * random.random() * generate_timer(
             region
         )
         loads = loads.max() - loads if region.draw_flag(0.15) else loads
-    elif choice < 0.6:
+    elif choice < 0.55:
         loads = generate_charger(region) / 10
     elif choice < 0.7:
         loads = _generate_equipment(region)
-    elif choice < 0.92:
+    elif choice < 0.84:
         loads = -generate_solar_output(region)
+    elif choice < 0.93:
+        loads = np.exp(region.draw_size(0.03, 0.5) * region.draw_noise(region.draw_size(3, 300)))
     else:
         loads = np.full(region.step_count, random.choice([-1.0, 1.0]))
     loads += region.draw_flag(0.6) * region.draw_size(0.002, 0.3)
@@ -147,7 +168,7 @@ def generate_single_load(region: Region) -> Values:
 
 def _generate_equipment(region: Region) -> Values:
     """Return machines that each run for a random time, with a power of about 1."""
-    random, hours = region.random, region.draw_size(0.5, 150)
+    random, hours = region.random, region.draw_size(0.3, 150 if region.draw_flag(0.6) else 3)
     count = random.poisson(24 * region.day_count / hours * region.draw_size(0.05, 1))
     starts = random.uniform(-hours, 24 * region.day_count, count)
     powers = random.lognormal(-0.3, 0.5 * random.random(), count)
