@@ -56,6 +56,19 @@ With aggregators, the proposer solves a cluster itself after a failure. A faulty
 The status `every candidate validates clearly worse` first kept the proposer's own count of rejections. Each step-down reset it, so
 the report came late and vanished again. It now uses the record's count.
 
+## A second wrong guess: two rejections in a row are rare
+
+The table above used fixed readings and well-behaved loads. A test with `nuisance` (40 devices, seed 2, one new reading a round) had a cluster of 5 whose sound
+candidates validate up to 50% worse than the head. Of its 55 runs of failures in 200 rounds, 28 reached a length of 2, 16 a length of 4, 3 a length of 8, and the
+longest had 11. The root moved 46 times, and the health named all 5 nodes.
+
+| Option | Result |
+|---|---|
+| Step down only if most clusters fail | Not built. A fleet of one cluster keeps the problem, and a fault that shows in one cluster is never left |
+| **2 rounds without a solution, but 16 with a rejected one** | No move in that run. A flipped step is left after 4 hours at the default interval, during which the limit holds |
+
+A lasting cause also had every node named in turn. A node is no longer named once its successor has failed as often.
+
 ## Limits
 
-A relay that corrupts sums stays a relay. Its candidates are rejected, so the cluster keeps its best model and reports a pause.
+A relay that corrupts sums, or a node with many false updates, stays in the fleet. Its candidates are rejected, so the cluster keeps its best model and reports a pause.

@@ -5,8 +5,11 @@ import sys
 import pytest
 
 from meshfl import api
+from meshfl.admin import control
 from meshfl.admin.recovery import recover_fleet
 from meshfl.admin.settings import read_changed_settings
+from meshfl.launcher.state import plan_state
+from meshfl.node.config import read_config
 from meshfl.protocol.policy import SETTING_LIMITS
 from tests.support.commands import run_command
 from tests.support.running_fleet import find_proposer
@@ -142,3 +145,21 @@ def test_a_model_that_the_nodes_cannot_import_is_refused_and_a_later_change_appl
         api.roll_back_cluster(fleet.state, cluster.cluster_id, newest[1].version)
     with pytest.raises(api.InputError, match="horizon=2"):
         api.run_fleet(fleet.directory / "fleet", fleet.state, horizon=4)
+
+
+def test_up_resumes_after_a_refusal_that_the_command_did_not_wait_for(
+    create_fleet, tmp_path, monkeypatch
+):
+    (tmp_path / "unawaited.py").write_text("from meshfl.learning.mlp import MlpModel")
+    monkeypatch.syspath_prepend(tmp_path)
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    model = read_config(fleet.get_entry(0).config).settings.model
+    monkeypatch.setattr(control, "_wait_for_directive", lambda *_: None)
+    assert api.set_settings(fleet.state, {"model": "unawaited:MlpModel"}) is None
+    wait_until(lambda: fleet.get_client(0).get_fleet().refusal)
+    fleet.check_histories()
+    plan = plan_state(
+        api.open_fleet(fleet.directory / "fleet"), fleet.state, None, {"model": model}
+    )
+    assert plan.settings.model == model

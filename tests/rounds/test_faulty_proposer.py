@@ -1,6 +1,6 @@
 """One node with faulty arithmetic neither stops nor spoils the models for long."""
 
-from itertools import pairwise
+from itertools import cycle, pairwise
 
 import pytest
 
@@ -82,7 +82,7 @@ def test_a_proposer_whose_solutions_fail_steps_down(profile, nodes_per_domain, b
         faulty_host = simulation.get_hosts()[faulty_node]
         [proposer_id] = (faulty_host.specs[i].device_id for i in faulty_host.get_proposers())
         inject_fault(simulation, faulty_node, build_candidate)
-        for _ in range(10):
+        for _ in range(24 if build_candidate is flip_step else 4):
             simulation.run_for(300)
             assert max(list_served_losses(simulation)) <= MAX_LOSS_RATIO * OPTIMAL_LOSS
         assert faulty_node not in find_proposer_nodes(simulation)
@@ -111,8 +111,18 @@ def test_a_fault_of_every_node_moves_the_role_ever_more_rarely(monkeypatch):
         [entry] = get_newest_epoch(simulation).record.clusters
         change_count = sum(a != b for a, b in pairwise(proposers))
         assert entry.failure_count > 32 and change_count == entry.failure_count.bit_length() - 1
+        assert len(list_failed_proposers(simulation)) == 1
         run_rounds(simulation, 2)
         assert get_newest_epoch(simulation).record.clusters[0].failure_count == 0
+
+
+def test_candidates_that_often_fail_move_no_proposer(monkeypatch):
+    losses = cycle([2 * OPTIMAL_LOSS] * 11 + [OPTIMAL_LOSS])
+    with start_simulation(LightFleet(20, 4, 1)) as simulation:
+        run_to_round(simulation, 3)
+        monkeypatch.setattr(LightAggregation, "build_candidate", lambda *_: b"%r" % next(losses))
+        assert len({entry.devices[0] for entry in collect_entries(simulation, 40, Decide)}) == 1
+        assert not list_failed_proposers(simulation)
 
 
 def test_the_role_passes_over_several_faulty_nodes():

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from meshfl.protocol import levels
+from meshfl.protocol.failed_proposer import FailedProposer
 from meshfl.protocol.health import CAUSES, STATES, Cause, DeviceProblem, Health, HealthGroup
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import DeviceSpec
@@ -49,7 +50,7 @@ class HostHealth:
         )
         self.is_certificate_expiring: Callable[[], bool] = lambda: False
         self.has_duplicate: Callable[[], bool] = lambda: False
-        self.get_failed_proposer: Callable[[], int | None] = lambda: None
+        self.get_failed_proposer: Callable[[], FailedProposer | None] = lambda: None
         self._get_status = get_status
         # By device, the count of epochs and of sent bytes at its previous assessment.
         self._traffic_marks: dict[int, tuple[int, int]] = {}
@@ -96,7 +97,11 @@ class HostHealth:
         counts = [0] * len(STATES) + [int(lag_rounds > 0), int(is_stale), int(has_failing_disk)]
         counts.append(int(self.is_certificate_expiring()))
         counts.append(int(status.has_fork or self.has_duplicate()))
-        counts.append(int(is_failed_proposer := spec.index == self.get_failed_proposer()))
+        failed = self.get_failed_proposer()
+        is_failed_proposer = (
+            failed is not None and failed.index == spec.index and failed.is_suspected
+        )
+        counts.append(int(is_failed_proposer))
         counts[state_index := STATES.index(status.state)] = 1
         cause = "failed_proposer" if is_failed_proposer else select_cause(status, stale_causes)
         if head.record.policy.requested_level > levels.MAX_LEVEL:

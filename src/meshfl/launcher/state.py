@@ -3,7 +3,8 @@
 import math
 import os
 import secrets
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,12 +18,15 @@ from meshfl.admin.settings import (
     get_run_defaults,
     read_changed_settings,
     read_run_config,
+    write_changed_settings,
     write_run_record,
 )
-from meshfl.errors import InputError
+from meshfl.archive.layout import read_newest_epoch
+from meshfl.errors import InputError, MeshflError
 from meshfl.learning.registry import check_new_model, load_model
 from meshfl.node.config import (
     CONFIG_FILE,
+    DATA_DIRECTORY,
     NodeEntry,
     is_provisioned,
     read_config,
@@ -30,6 +34,8 @@ from meshfl.node.config import (
     read_node_list,
     read_provisioning,
 )
+from meshfl.node.storage.export import open_snapshot
+from meshfl.protocol.policy import TRIED_SETTINGS
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.storage.files import lock_directory
@@ -104,6 +110,7 @@ def plan_state(
         ):
             # Nodes were enrolled or revoked since the same command created the state.
             node_count = actual_count
+        _discard_refused_settings(state_directory, entries)
         trained_fraction = read_run_config(entries[0].config).settings.train_fraction
     run_values = {}
     for name, open_ended_value in open_ended_values.items():
@@ -117,6 +124,20 @@ def plan_state(
     _check_values(state_directory, asdict(settings) | {"nodes": actual_count}, requested_values)
     (check_new_model if is_new else load_model)(settings)
     return StatePlan(fleet, state_directory, settings, stored, actual_count, is_new)
+
+
+def _discard_refused_settings(state_directory: Path, entries: Sequence[NodeEntry]) -> None:
+    """A `fleet set` that did not wait has noted its values, although the fleet may refuse them."""
+    if not TRIED_SETTINGS & read_changed_settings(state_directory).keys():
+        return
+    for entry in entries:
+        data_directory = Path(entry.config).with_name(DATA_DIRECTORY)
+        # The node itself repairs or reports a store that cannot be read.
+        with suppress(MeshflError), open_snapshot(data_directory) as store:
+            if (epoch := read_newest_epoch(store)).partition:
+                if epoch.record.policy.refusal:
+                    write_changed_settings(state_directory, dict(epoch.record.policy.settings))
+                return
 
 
 def _count_initial_nodes(state_directory: Path) -> int:

@@ -7,7 +7,8 @@ the level. For example, a release with levels 1 and 2 behaves as one with level 
 `meshfl fleet activate --level 2` has taken effect.
 
 To add a level, raise MAX_LEVEL, and use each addition only if `record.level` or `header.level` has
-reached it. Append fields with defaults, and never move one. Raise no format of the disk before.
+reached it. Append fields with defaults, and never move one. Until then, write nothing to a disk, to
+node.toml or to the operator's registry that the previous release cannot read.
 """
 
 from meshfl.errors import StorageError

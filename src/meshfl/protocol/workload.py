@@ -14,6 +14,7 @@ from typing import Protocol
 from meshfl.archive.wire.messages import Archive
 from meshfl.protocol import levels
 from meshfl.protocol.boots import NodeBoot
+from meshfl.protocol.failed_proposer import FailedProposer
 from meshfl.protocol.policy import LinkedDirective, Policy, SetSettings, SettingValues
 from meshfl.protocol.settings import FleetSettings
 
@@ -149,17 +150,15 @@ class Platform:
     # False while the node cannot load the model that the policy names.
     has_model: bool = True
     max_level: int = field(default_factory=lambda: levels.MAX_LEVEL)
-    # The device that last stepped down as the proposer here, and until when that counts.
-    failed_proposer: tuple[int, float] | None = None
+    failed_proposer: FailedProposer | None = None
     _provisioned_interval_seconds: float = field(init=False)
 
     def __post_init__(self) -> None:
         self._provisioned_interval_seconds = self.settings.round_interval_seconds
 
-    def get_failed_proposer(self, now: float) -> int | None:
-        if self.failed_proposer is None or now >= self.failed_proposer[1]:
-            return None
-        return self.failed_proposer[0]
+    def get_failed_proposer(self, now: float) -> FailedProposer | None:
+        failed = self.failed_proposer
+        return failed if failed is not None and now < failed.end_time else None
 
     def can_propose(self, policy: Policy) -> bool:
         """Return whether the node has the model and the protocol level that `policy` asks for."""

@@ -34,8 +34,8 @@ BLEND_SAMPLE_SIZE = 32
 LARGE_CLUSTER_SIZE = 2000
 # A blend with another cluster's model replaces the candidate if its loss is below this factor.
 BLEND_LOSS_RATIO = 0.99
-# After this many failures in a row, shorter steps and three further proposers have failed too.
-REPORTED_FAILURE_COUNT = 12
+# After this many failures in a row, shorter steps and a further proposer have failed too.
+REPORTED_FAILURE_COUNT = 20
 
 
 class Selection(NamedTuple):

@@ -1,0 +1,24 @@
+"""What a node remembers after one of its devices has stepped down; see meshfl.device.step_down."""
+
+from dataclasses import dataclass
+
+from meshfl.protocol.records import Epoch
+
+
+@dataclass(slots=True)
+class FailedProposer:
+    index: int
+    # Until then, the node declines the proposer's role.
+    end_time: float
+    # By cluster, the failure counts at the step-down, until a successor has failed as often.
+    failure_counts: dict[str, int]
+
+    @property
+    def is_suspected(self) -> bool:
+        return bool(self.failure_counts)
+
+    def review_epoch(self, epoch: Epoch) -> None:
+        """Forget the failures that went on under the successor, since they have another cause."""
+        for entry in epoch.record.clusters:
+            if entry.failure_count >= 2 * self.failure_counts.get(entry.head.cluster_id, 0):
+                self.failure_counts.pop(entry.head.cluster_id, None)
