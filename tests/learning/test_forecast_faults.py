@@ -10,7 +10,7 @@ from tests.learning.support import create_buffer, create_workload, generate_load
 
 pytestmark = pytest.mark.filterwarnings("error")
 
-SOURCES = ["local", "linear", "mlp", "examples.custom_model:TrendModel"]
+SOURCES = ["local", "analog", "linear", "mlp", "examples.custom_model:TrendModel"]
 CASES = [*((source, 900, 4) for source in SOURCES), ("linear", 900, 96), ("mlp", 3600, 4)]
 
 
