@@ -85,6 +85,8 @@ def main() -> None:
     print_time("candidate", lambda: aggregation.build_candidate(None, total))
     total = aggregation.merge_updates(workload.compute_updates(batch, model, 4))
     served = aggregation.build_candidate(model, total)
+    print_time("gradient of the network", lambda: workload.compute_updates([0], served, 20))
+    print_time("score of two networks", lambda: workload.score_models([0], [model, served]))
     new_devices, listed = count(), range(48)
     print_time("first forecast", lambda: workload.compute_forecast(next(new_devices), served))
     print_time("later forecast", lambda: workload.compute_forecast(0, served))

@@ -110,7 +110,7 @@ def test_only_a_sample_trains_the_network_and_only_in_some_rounds():
     model = train_model(workload, range(8))
     sizes = {n: len(workload.compute_updates([0], model, n, 4096)[0]) for n in range(2, 40)}
     assert [number for number, size in sizes.items() if size > ADAPTER_SIZE * 4] == [4, 20, 36]
-    member_count = 8 * refined.MIN_CONTRIBUTOR_COUNT
+    member_count = 8 * refined.CONTRIBUTOR_COUNT
     updates = workload.compute_updates(range(120), model, 4, member_count)
     assert 7 <= sum(map(has_gradient, updates)) <= 25
     assert updates == [workload.compute_updates([i], model, 4, member_count)[0] for i in range(120)]

@@ -26,10 +26,9 @@ from meshfl.protocol.settings import FleetSettings
 # The adapter trains in rounds 4, 20, 36 and so on, none of which carries a profile. Twice the steps
 # with half the contributors are no more accurate, and double the cost of their validation.
 FIRST_ROUND, INTERVAL_ROUNDS = 4, 16
-# The expected share of contributors, and the bounds on their number.
-CONTRIBUTOR_FRACTION = 1 / 16
-MIN_CONTRIBUTOR_COUNT = 10
-MAX_CONTRIBUTOR_COUNT = 32
+# The expected number of contributors. The trainer rounds `member_count` down, so up to twice as many
+# take part. Twice as many again gain 0.1% (journal/cluster-training.md).
+CONTRIBUTOR_COUNT = 10
 
 # The stored adapter counts this unit in int8, which bounds each coordinate to a quarter.
 ADAPTER_UNIT = np.float32(1 / 512)
@@ -81,7 +80,7 @@ class RefinedLinearModel(LinearModel):
         secrets = np.column_stack([window.loads, np.full(len(moments), round_number, np.float32)])
         # Three bytes give a uniform number below 1.
         draws = (draw_private_noise(secrets, 3) + 1) * 127.5 @ 256.0 ** np.arange(-3, 0)
-        for row in np.flatnonzero(draws * member_count < count_contributors(member_count)).tolist():
+        for row in np.flatnonzero(draws * member_count < CONTRIBUTOR_COUNT).tolist():
             gradient = compute_adapter_gradient(
                 Forecaster(self, parameters), window, row, round_number
             )
@@ -143,8 +142,3 @@ class RefinedLinearModel(LinearModel):
 
 def is_adapter_round(round_number: int) -> bool:
     return round_number % INTERVAL_ROUNDS == FIRST_ROUND
-
-
-def count_contributors(member_count: float) -> float:
-    count = max(CONTRIBUTOR_FRACTION * member_count, MIN_CONTRIBUTOR_COUNT)
-    return min(count, MAX_CONTRIBUTOR_COUNT, member_count)

@@ -21,7 +21,7 @@ from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
 
 BASIS_PATH = Path(__file__).with_name("basis.safetensors")
-# Twice as many gain 0.4%, and half as many lose 0.4% (journal/cluster-training.md).
+# Four times as many gain nothing, and a quarter are less robust (journal/cluster-training.md).
 ADAPTER_SIZE = 1024
 LAYER_NAMES = tuple(name for name, shape in PARAMETER_SHAPES.items() if len(shape) == 2)
 
