@@ -19,8 +19,8 @@ from tests.support.waiting import wait_until
 OPTIONS = ["--horizon 4", "--horizon 96", "--horizon 192", "--horizon 192 --set holidays=US"]
 # More than a model's window holds.
 HISTORY_DAYS = 60
-# The network first trains in round 4.
-ROUND_COUNT = 7
+# The network has trained once by round 16.
+ROUND_COUNT = 18
 
 
 def generate_long_fleet(*arguments, **options):

@@ -12,6 +12,7 @@ import numpy as np
 from threadpoolctl import threadpool_info, threadpool_limits
 
 from meshfl.learning.codec import decode_update, encode_sum
+from meshfl.learning.refined import find_adapter_round
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import load_buffer
@@ -83,9 +84,12 @@ def main() -> None:
     print_time("score, one device", lambda: workload.score_models([0], [model]))
     print_time("merge of two", lambda: aggregation.merge_updates(pair), call_count=1000)
     print_time("candidate", lambda: aggregation.build_candidate(None, total))
-    total = aggregation.merge_updates(workload.compute_updates(batch, model, 4))
+    number = (
+        find_adapter_round(aggregation.decode_model(model)) if "analog" in settings.model else 4
+    )
+    total = aggregation.merge_updates(workload.compute_updates(batch, model, number))
     served = aggregation.build_candidate(model, total)
-    print_time("gradient of the network", lambda: workload.compute_updates([0], served, 20))
+    print_time("gradient of the network", lambda: workload.compute_updates([0], served, number))
     print_time("score of two networks", lambda: workload.score_models([0], [model, served]))
     new_devices, listed = count(), range(48)
     print_time("first forecast", lambda: workload.compute_forecast(next(new_devices), served))

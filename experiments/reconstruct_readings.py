@@ -19,7 +19,7 @@ from threadpoolctl import threadpool_limits
 
 from meshfl.learning import baseline
 from meshfl.learning.linear import LinearModel
-from meshfl.learning.refined import FIRST_ROUND
+from meshfl.learning.refined import INTERVAL_ROUNDS, find_adapter_round
 from meshfl.learning.registry import load_model
 from meshfl.learning.signature import compute_signatures
 from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
@@ -141,12 +141,15 @@ def main() -> None:
     settings = FleetSettings(fleet_id="", step_seconds=fleet.step_seconds, model=arguments.model)
     with threadpool_limits(1), ExitStack() as stack:
         model, windows = load_model(settings), build_windows([series], 4)
-        versions = list(islice(iterate_rounds(model, windows, 512), FIRST_ROUND))
+        versions = list(islice(iterate_rounds(model, windows, 512), INTERVAL_ROUNDS))
+        round_number = find_adapter_round(versions[0].parameters) if arguments.network else 2
+        # The versions before and after the adapter's first step.
+        pair = versions[round_number - 2 : round_number]
 
         def observe(stop):
             messages, readings = observe_round(versions[:1], series, stop, 2, arguments.members)
             if arguments.network:
-                network_messages, _ = observe_round(versions[-2:], series, stop, FIRST_ROUND, 1)
+                network_messages, _ = observe_round(pair, series, stop, round_number, 1)
                 messages = np.hstack([messages, network_messages])
             return messages, readings
 
@@ -174,7 +177,7 @@ def main() -> None:
                 *decode_differences(observe, step_count),
             ]
             if arguments.network:
-                observations = observe_round(versions[-2:], series, step_count, FIRST_ROUND, 1)[0]
+                observations = observe_round(pair, series, step_count, round_number, 1)[0]
                 scores.append(decode_targets(observations[:, None], window.loads[:, None], False))
             print(days, *(f"{score:.2f}" for score in scores), flush=True)
 

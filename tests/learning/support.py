@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from meshfl.learning.refined import INTERVAL_ROUNDS, find_adapter_round
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import ReadingBuffer
@@ -59,3 +60,17 @@ def train_model(workload, devices, round_count=1, member_count=1):
 
 def compute_mean_scores(workload, devices, models):
     return np.mean(workload.score_models(devices, models), axis=0)
+
+
+def list_adapter_rounds(workload, model, count=1):
+    first_round = find_adapter_round(workload.aggregation.decode_model(model))
+    return [first_round + index * INTERVAL_ROUNDS for index in range(count)]
+
+
+def train_network(workload, devices, model, step_count=1):
+    """Run only the rounds that train the adapter, in which all `devices` contribute."""
+    aggregation = workload.aggregation
+    for round_number in list_adapter_rounds(workload, model, step_count):
+        updates = workload.compute_updates(devices, model, round_number)
+        model = aggregation.build_candidate(model, aggregation.merge_updates(updates))
+    return model

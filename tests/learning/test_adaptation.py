@@ -19,7 +19,9 @@ from tests.learning.support import (
     create_buffer,
     create_workload,
     generate_loads,
+    list_adapter_rounds,
     train_model,
+    train_network,
 )
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -97,10 +99,7 @@ def test_a_version_for_other_shipped_parameters_is_refused(cluster):
 
 def test_training_lowers_the_served_error_on_held_out_readings(cluster):
     loads, workload, model = cluster
-    aggregation = workload.aggregation
-    for round_number in filter(refined.is_adapter_round, range(128)):
-        updates = workload.compute_updates(DEVICES, model, round_number, len(DEVICES))
-        model = aggregation.build_candidate(model, aggregation.merge_updates(updates))
+    model = train_network(workload, DEVICES, model, 8)
     shipped_model = replace_adapter(workload, model, np.zeros(ADAPTER_SIZE))
     assert measure_served_error(loads, model) < 0.97 * measure_served_error(loads, shipped_model)
 
@@ -108,21 +107,33 @@ def test_training_lowers_the_served_error_on_held_out_readings(cluster):
 def test_only_a_sample_trains_the_network_and_only_in_some_rounds():
     workload = create_workload(create_buffer(generate_loads(120, days=5)))
     model = train_model(workload, range(8))
-    sizes = {n: len(workload.compute_updates([0], model, n, 4096)[0]) for n in range(2, 40)}
-    assert [number for number, size in sizes.items() if size > ADAPTER_SIZE * 4] == [4, 20, 36]
+    sizes = {n: len(workload.compute_updates([0], model, n, 4096)[0]) for n in range(2, 50)}
+    rounds = [number for number, size in sizes.items() if size > ADAPTER_SIZE * 4]
+    assert rounds == list_adapter_rounds(workload, model, 3)
     member_count = 8 * refined.CONTRIBUTOR_COUNT
-    updates = workload.compute_updates(range(120), model, 4, member_count)
+    updates = workload.compute_updates(range(120), model, rounds[0], member_count)
     assert 7 <= sum(map(has_gradient, updates)) <= 25
-    assert updates == [workload.compute_updates([i], model, 4, member_count)[0] for i in range(120)]
+    assert updates == [
+        workload.compute_updates([i], model, rounds[0], member_count)[0] for i in range(120)
+    ]
     # On a field link, the other members send less than in an ordinary round.
     compact_sizes = [len(workload.aggregation.compact_update(u)) for u in updates]
     assert np.median(compact_sizes) < sizes[2] / 4
 
 
+def test_clusters_with_different_peaks_train_the_network_in_different_rounds():
+    rounds = set()
+    for peak_hour in (7, 12, 17):
+        workload = create_workload(create_buffer(generate_loads(8, days=5, peak_hour=peak_hour)))
+        rounds.update(list_adapter_rounds(workload, train_model(workload, range(8))))
+    assert len(rounds) > 1
+
+
 def test_the_adapter_changes_only_with_three_contributors():
     workload = create_workload(create_buffer(generate_loads(32, days=5)))
     aggregation, model = workload.aggregation, train_model(workload, range(8))
-    updates = sorted(workload.compute_updates(range(32), model, 4, 32), key=has_gradient)
+    (round_number,) = list_adapter_rounds(workload, model)
+    updates = sorted(workload.compute_updates(range(32), model, round_number, 32), key=has_gradient)
     first = list(map(has_gradient, updates)).index(True)
     for count in range(4):
         total = aggregation.compact_update(aggregation.merge_updates(updates[: first + count]))
@@ -132,8 +143,10 @@ def test_the_adapter_changes_only_with_three_contributors():
 
 
 def test_the_adapter_travels_only_in_the_rounds_that_change_it(cluster):
-    _, workload, _ = cluster
-    models = [open_model(train_model(workload, range(3), count)) for count in (3, 4, 5)]
+    _, workload, model = cluster
+    aggregation, adapted = workload.aggregation, train_network(workload, range(3), model)
+    total = aggregation.merge_updates(workload.compute_updates(range(3), adapted, 18))
+    models = list(map(open_model, [model, adapted, aggregation.build_candidate(adapted, total)]))
     sizes = [len(build_transfer(models[index + 1], models[index]).model) for index in (0, 1)]
     assert sizes[0] > ADAPTER_SIZE > 2 * sizes[1]
     assert len(models[2].data) < 2048
@@ -144,21 +157,24 @@ def test_short_and_gappy_histories_give_finite_gradients_and_losses(step_seconds
     loads = generate_loads(5, days=max(2, 40 * step_seconds / 86_400), step_seconds=step_seconds)
     loads[0], loads[1], loads[2, ::5], loads[3, -1] = 0, 12.5, np.nan, 65_535
     workload = create_workload(create_buffer(loads, step_seconds), horizon=horizon)
-    models = [train_model(workload, range(5), count) for count in (3, 4)]
+    model = train_model(workload, range(5), 3)
+    models = [model, train_network(workload, range(5), model)]
     assert get_adapter(workload, models[1]).any()
     assert np.max(workload.score_models(range(5), models)) < 4
 
 
 def test_one_new_reading_changes_the_whole_gradient(cluster):
-    loads, _, model = cluster
+    loads, workload, model = cluster
+    (round_number,) = list_adapter_rounds(workload, model)
     buffer = create_buffer([loads[0, :TRAINING_STEPS], loads[0, : TRAINING_STEPS + 1]])
-    updates = create_workload(buffer).compute_updates([0, 1], model, 4)
+    updates = create_workload(buffer).compute_updates([0, 1], model, round_number)
     first, second = (decode_update(update)[-ADAPTER_SIZE:] for update in updates)
     assert np.linalg.norm(first - second) > 0.5 * np.linalg.norm(first)
 
 
-def build_successor(workload, model, round_number, alter_gradient):
+def build_successor(workload, model, step_number, alter_gradient):
     aggregation = workload.aggregation
+    round_number = list_adapter_rounds(workload, model, step_number)[-1]
     updates = workload.compute_updates(DEVICES, model, round_number, len(DEVICES))
     total = decode_update(aggregation.merge_updates(updates)).copy()
     total[-ADAPTER_SIZE:] = alter_gradient(total[-ADAPTER_SIZE:])
@@ -172,8 +188,8 @@ def measure_loss_ratio(workload, head, candidate):
 
 def test_a_correct_step_validates_and_one_false_gradient_moves_little_further(cluster):
     _, workload, model = cluster
-    correct = build_successor(workload, model, 4, np.positive)
-    false = build_successor(workload, model, 4, lambda gradient: -1e6 * gradient)
+    correct = build_successor(workload, model, 1, np.positive)
+    false = build_successor(workload, model, 1, lambda gradient: -1e6 * gradient)
     assert (
         measure_loss_ratio(workload, model, correct)
         < 1
@@ -186,8 +202,8 @@ def test_a_correct_step_validates_and_one_false_gradient_moves_little_further(cl
 def test_validation_stops_sign_flipped_gradients_after_a_few_percent_of_harm(cluster):
     loads, workload, best = cluster
     models = [best]
-    for round_number in filter(refined.is_adapter_round, range(80)):
-        models.append(build_successor(workload, models[-1], round_number, np.negative))
+    for step_number in range(1, 6):
+        models.append(build_successor(workload, models[-1], step_number, np.negative))
     accepted = [m for m in models if measure_loss_ratio(workload, best, m) <= MAX_LOSS_RATIO]
     best_error = measure_served_error(loads, best)
     assert measure_served_error(loads, accepted[-1]) < 1.06 * best_error
@@ -196,7 +212,7 @@ def test_validation_stops_sign_flipped_gradients_after_a_few_percent_of_harm(clu
 
 def test_validation_still_measures_the_linear_stages(cluster):
     _, workload, model = cluster
-    parameters = workload.aggregation.decode_model(build_successor(workload, model, 4, np.positive))
+    parameters = workload.aggregation.decode_model(build_successor(workload, model, 1, np.positive))
     candidate = encode_model({**parameters, "output": -parameters["output"]})
     assert measure_loss_ratio(workload, model, candidate) > 1.2
 

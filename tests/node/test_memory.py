@@ -8,7 +8,14 @@ import weakref
 import pytest
 
 from meshfl.protocol.records import open_model
-from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
+from tests.learning.support import (
+    create_buffer,
+    create_workload,
+    generate_loads,
+    list_adapter_rounds,
+    train_model,
+    train_network,
+)
 
 
 def test_a_model_is_shared_exactly_while_it_is_referenced():
@@ -46,6 +53,10 @@ def test_scoring_two_days_ahead_allocates_one_array_of_all_leads():
 @pytest.mark.parametrize("horizon", [4, 192])
 def test_training_and_scoring_the_network_allocate_under_4_megabytes(horizon):
     workload = create_workload(create_buffer(generate_loads(1, days=28)), horizon=horizon)
-    models = [train_model(workload, [0], round_count) for round_count in (3, 4)]
-    assert measure_peak_bytes(workload.compute_updates, [0], models[0], 4) < 4e6
+    model = train_model(workload, [0], 3)
+    models, rounds = (
+        [model, train_network(workload, [0], model)],
+        list_adapter_rounds(workload, model),
+    )
+    assert measure_peak_bytes(workload.compute_updates, [0], model, rounds[0]) < 4e6
     assert measure_peak_bytes(workload.score_models, [0], models) < 4e6

@@ -17,17 +17,17 @@ from meshfl.learning.adaptation.objectives import compute_adapter_gradient, meas
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import ADAPTER_PREFIX, Parameters
 from meshfl.learning.forecaster import Forecaster
-from meshfl.learning.linear import LinearModel
+from meshfl.learning.linear import PROFILE_INTERVAL_ROUNDS, LinearModel
 from meshfl.learning.regression import clip_rows
 from meshfl.learning.window import LoadWindow, draw_private_noise
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.settings import FleetSettings
 
-# The adapter trains in rounds 4, 20, 36 and so on, none of which carries a profile. Twice the steps
-# with half the contributors are no more accurate, and double the cost of their validation.
-FIRST_ROUND, INTERVAL_ROUNDS = 4, 16
-# The expected number of contributors. The trainer rounds `member_count` down, so up to twice as many
-# take part. Twice as many again gain 0.1% (journal/cluster-training.md).
+# The adapter trains once between two profiles, and not before the linear stages have settled. Twice
+# the steps with half the contributors are no more accurate, and double the cost of validation.
+FIRST_ROUND, INTERVAL_ROUNDS = 4, PROFILE_INTERVAL_ROUNDS
+# The expected number of contributors. The trainer rounds `member_count` down, so up to twice as
+# many take part. Twice as many again gain 0.1% (journal/cluster-training.md).
 CONTRIBUTOR_COUNT = 10
 
 # The stored adapter counts this unit in int8, which bounds each coordinate to a quarter.
@@ -71,7 +71,7 @@ class RefinedLinearModel(LinearModel):
     def compute_minibatch_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
     ) -> Floats:
-        if not is_adapter_round(round_number):
+        if (round_number - find_adapter_round(parameters)) % INTERVAL_ROUNDS:
             return super().compute_minibatch_updates(parameters, window, round_number, member_count)
         moments = self._compute_moment_statistics(parameters, window, round_number, member_count)
         updates = np.zeros((len(moments), self._count_adapter_values(parameters)), np.float32)
@@ -140,5 +140,9 @@ class RefinedLinearModel(LinearModel):
         return np.split(updates, np.cumsum(sizes), axis=-1)[:-1]
 
 
-def is_adapter_round(round_number: int) -> bool:
-    return round_number % INTERVAL_ROUNDS == FIRST_ROUND
+def find_adapter_round(parameters: Parameters) -> int:
+    """Return the first round that trains the adapter; every INTERVAL_ROUNDS-th later one does too.
+
+    It depends on the profile's peak, so that clusters take turns and no round waits for all.
+    """
+    return FIRST_ROUND + int(parameters["profile"].argmax()) % (INTERVAL_ROUNDS - FIRST_ROUND + 1)
