@@ -73,6 +73,31 @@ empty. A survey has its own check, since the proposer discards it if its wave sh
 - While a member table fills, a blank device without a label joins by its signature, as a member.
 - Mature outliers of a locked cluster's own kind can form a cluster, whose identifier wins a later merge if it is larger.
 
+## Size
+
+The code grew, since the rule adds recorded state where the flag had none. The estimate had been 300 lines fewer.
+
+| Lines | Before | After |
+|---|---|---|
+| `membership/membership.py` | 224 | 240 |
+| `carried_clusters.py`, now `locks.py` | 31 | 72 |
+| `membership/` | 1,606 | 1,774 |
+| All source, with the checker and the campaign | | 294 more |
+
+## Fault campaign
+
+Simulated, on the seeds with an operator and at most 60 devices:
+
+| Options | First seed | Schedules | Failed |
+|---|---|---|---|
+| None | 60000 | 600 | 0 |
+| `--late-signatures 0.5` | 40000 | 500 | 0 |
+| `--late-signatures 0.3 --radio` | 70000 | 80 | 0 |
+| `--late-signatures 0.3 --roll-call-count 2` | 50000 | 400 | 2 |
+
+**Open.** Seeds 51287 and 51387 report `overcount`, and do so in release 0.4.0 too, with `--roll-call-count 2` alone. In the first, a node
+answers a choice wave anonymously, restarts, and answers again by index. Two of its devices then count twice. The count is too high, never too low.
+
 ## Tests
 
 `tests/simulator/test_learners.py`, `tests/simulator/test_drifting_clusters.py` and `tests/admin/test_recovered_membership.py`.
