@@ -7,8 +7,11 @@ from typing import ParamSpec, TypeVar
 from meshfl import runs
 from meshfl.admin import control, discovery
 from meshfl.client.fleet import FleetClient
+from meshfl.client.inspection import AbsenceList
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import (
+    AbsentDevice,
+    DeviceDetails,
     DeviceInfo,
     DeviceReading,
     FleetInfo,
@@ -58,6 +61,9 @@ simulate_fleet = _convert_os_errors(runs.simulate_fleet)
 start_fleet = _convert_os_errors(control.start_fleet)
 
 __all__ = [
+    "AbsenceList",
+    "AbsentDevice",
+    "DeviceDetails",
     "DeviceInfo",
     "DeviceReading",
     "Fleet",

@@ -11,6 +11,7 @@ from meshfl.client.fleet import FleetClient
 from meshfl.client.schema import Reading
 from meshfl.dashboard import clusters
 from meshfl.launcher.fault_commands import BlockPeers
+from meshfl.protocol.levels import RELEASE
 from tests.operations.dashboard_page import get_text, open_dashboard, search_device
 from tests.support.browser import start_browser
 from tests.support.commands import run_command
@@ -42,6 +43,7 @@ def test_gateway_shows_faults_first_and_unknown_states_as_unknown(create_fleet):
     readings = [Reading(now - timedelta(minutes=15 * step), 5.0) for step in range(120)]
     connect_fleet(fleet.state).find_node(stuck_id).post_readings(stuck_id, readings)
     options = "--state", fleet.state, "--url", fleet.get_entry(node).api_url
+    map_options = "--fleet", fleet.directory / "fleet"
     cluster_id, version = remote_cluster.cluster_id, remote_cluster.version
     for arguments in (["freeze"], ["rollback", "--cluster", cluster_id, "--version", version]):
         control_fleet(fleet, *arguments, "--url", fleet.get_entry(node).api_url)
@@ -56,14 +58,27 @@ def test_gateway_shows_faults_first_and_unknown_states_as_unknown(create_fleet):
 
         with open_dashboard(browser, *options):
             search_device(browser, stuck_id)
+            wait_for_text("selection", f"{stuck_id}: paused (cluster ")
+            assert f"release {RELEASE}, distances " in get_text(browser, "selection")
+        token_options = (
+            "--token-file",
+            fleet.state / "api.token",
+            "--ca-file",
+            fleet.state / "ca.crt",
+        )
+        with open_dashboard(browser, *options[2:], *token_options):
+            search_device(browser, stuck_id)
             wait_for_text("selection", "It may be on another node")
-        with open_dashboard(browser, *options, "--fleet", fleet.directory / "fleet"):
+        with open_dashboard(browser, *options[2:], *token_options, *map_options):
+            search_device(browser, stuck_id)
+            wait_for_text("selection", f"{stuck_id}: unknown")
+        with open_dashboard(browser, *options, *map_options):
             wait_for_text("notice", rollback)
             wait_for_text("alert", f"sensors may be stuck, such as {stuck_id}")
             assert "frozen" not in get_text(browser, "alert")
             assert "unknown (80)" in get_text(browser, "legend")
-            search_device(browser, stuck_id)
-            wait_for_text("selection", f"{stuck_id}: unknown")
+            search_device(browser, stuck_id.upper())
+            wait_for_text("selection", f"{stuck_id}: paused (cluster ")
             info = fleet.get_client(node).get_fleet()
             assert info.health.worst_devices[0].device_id == stuck_id
             assert get_text(browser, "clusters").count("frozen") == len(info.clusters)
@@ -71,8 +86,11 @@ def test_gateway_shows_faults_first_and_unknown_states_as_unknown(create_fleet):
             assert rollback in output
             assert f"frozen; {remote_cluster.member_count} unknown" in output
 
+            killed_id = fleet.get_device_id(others[-1])
             fleet.kill_nodes(others.pop())
             wait_for_text("alert", "whole fleet: 20 devices missed the last round")
+            search_device(browser, killed_id)
+            wait_for_text("selection", f"{killed_id}: unreachable: it did not answer")
             names = [f"node-{other}" for other in others]
             fleet.send_command(node, BlockPeers(names, names))
             wait_for_text("alert", "20 paused: no quorum")

@@ -33,6 +33,10 @@ def test_a_refused_node_names_its_revocation_or_its_wire_format(create_fleet, tr
     assert result.exit_code == 0, result.output
     fleet.start_node(4, config=revoked_config)
     wait_for_reason(fleet, revoked_client, 4, "which the operator revoked")
+    gateway = fleet.get_client(0)
+    wait_until(lambda: getattr(gateway.get_fleet().health, "revoked_peers", []) == ["node-4"])
+    assert "with a revoked key: node-4" in run_command("status", "--url", gateway.url).stdout
+    assert b"meshfl_fleet_revoked_peers 1.0" in gateway.send_request("GET", "/metrics")
 
     fleet.stop_node(3)
     command = [sys.executable, "-c", NEXT_RELEASE_SCRIPT, "node", fleet.get_entry(3).config]

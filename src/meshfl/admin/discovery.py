@@ -6,12 +6,14 @@ from functools import partial
 from pathlib import Path
 
 from meshfl.client.fleet import FleetClient
+from meshfl.client.inspection import DeviceNames
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS, NodeClient, read_token
 from meshfl.errors import InputError
 from meshfl.node.config import (
     API_TOKEN_FILE,
     CA_CERTIFICATE_FILE,
     NODE_LIST_FILE,
+    OPERATOR_DIRECTORY,
     WRITE_TOKEN_FILE,
     NodeEntry,
     read_node_list,
@@ -29,9 +31,9 @@ def connect_fleet(
     """Return a client of `urls`, or else of all nodes of `state_directory`. Sends no request.
 
     `token` and `ca_file` default to those in `state_directory`, which also supplies the write
-    tokens of its nodes.
+    tokens of its nodes and, if its operator directory is readable, all device identifiers.
     """
-    entries = []
+    entries, load_names = [], None
     if state_directory is not None:
         directory = Path(state_directory)
         if not urls or (directory / NODE_LIST_FILE).exists():
@@ -40,6 +42,8 @@ def connect_fleet(
             token = read_token(directory / API_TOKEN_FILE)
         if ca_file is None and (directory / CA_CERTIFICATE_FILE).exists():
             ca_file = directory / CA_CERTIFICATE_FILE
+        if os.access(directory / OPERATOR_DIRECTORY, os.R_OK):
+            load_names = partial(_load_device_names, directory)
     if not urls and not entries:
         raise InputError("no node given; pass --state DIR or --url URL")
     create_client = partial(
@@ -50,7 +54,8 @@ def connect_fleet(
             [
                 create_client(e.api_url, name=e.name, write_token_file=_locate_write_token(e))
                 for e in entries
-            ]
+            ],
+            load_names,
         )
     nodes = []
     for url in dict.fromkeys(url.rstrip("/") for url in urls):
@@ -58,7 +63,15 @@ def connect_fleet(
         matches = [entry for entry in entries if entry.api_url == url]
         token_file = _locate_write_token(matches[0]) if len(matches) == 1 else None
         nodes.append(create_client(url, write_token_file=token_file))
-    return FleetClient(nodes)
+    return FleetClient(nodes, load_names)
+
+
+def _load_device_names(state_directory: Path) -> DeviceNames:
+    # The registry imports cryptography, which the other queries do not need.
+    from meshfl.admin.registry import read_registry
+
+    registry = read_registry(state_directory)
+    return DeviceNames(registry.nodes[0].config.settings.fleet_id, registry.device_ids)
 
 
 def _locate_write_token(entry: NodeEntry) -> str:

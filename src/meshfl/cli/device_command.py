@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from meshfl.cli.inspect_command import run_list, run_show
 from meshfl.cli.operator_options import (
     ForceOption,
     StateOption,
@@ -17,7 +18,9 @@ from meshfl.cli.operator_options import (
 )
 from meshfl.errors import InputError
 
-app = typer.Typer(no_args_is_help=True, help="Change the provisioned devices of a running fleet.")
+app = typer.Typer(no_args_is_help=True, help="Inspect or change the devices of a running fleet.")
+app.command("list")(run_list)
+app.command("show")(run_show)
 
 DeviceArgument = Annotated[
     str, typer.Argument(metavar="DEVICE_ID", help="Identifier of the device.")

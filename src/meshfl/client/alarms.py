@@ -63,8 +63,11 @@ def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[
 
 
 def list_notices(fleet: FleetInfo) -> list[str]:
-    """Describe a refused change, a pending level, the freeze and each cluster's newest rollback."""
+    """Describe a refused change or key, a pending level, the freeze and the newest rollbacks."""
     notices = [f"Refused change: {fleet.refusal}"] if fleet.refusal else []
+    if fleet.health and fleet.health.revoked_peers:
+        names = ", ".join(fleet.health.revoked_peers)
+        notices.append(f"Refused in the last day, with a revoked key: {names}")
     if fleet.pending_level is not None:
         worst = fleet.health.worst_devices if fleet.health else []
         names = ", ".join(d.device_id for d in worst if d.cause == "old_release")

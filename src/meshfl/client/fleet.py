@@ -1,12 +1,25 @@
 """Concurrent requests to the nodes of a fleet. A dead or paused node costs one timeout at most."""
 
 import math
+import time
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from http import HTTPStatus
 from typing import TypeVar
 
+from msgspec.structs import replace
+
+from meshfl.client.inspection import AbsenceList, DeviceNames, complete_reason
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.schema import FleetInfo, Forecast, NodeSummary, SavedVersion
+from meshfl.client.schema import (
+    AbsenceLookup,
+    DeviceDetails,
+    DeviceLookup,
+    FleetInfo,
+    Forecast,
+    NodeSummary,
+    SavedVersion,
+)
 from meshfl.client.status import FleetStatus, build_status, describe_other_fleet
 from meshfl.errors import InputError
 
@@ -14,8 +27,11 @@ from meshfl.errors import InputError
 MAX_CONCURRENT_REQUESTS = 512
 # Nodes that are asked in turn for the newest epoch.
 MAX_EPOCH_REQUESTS = 3
+# A node ends a query of the mesh after 300 s, and starts it again if its device has restarted.
+LOOKUP_TIMEOUT_SECONDS = 600.0
 
 Result = TypeVar("Result")
+Lookup = TypeVar("Lookup", DeviceLookup, AbsenceLookup)
 Summaries = dict[NodeClient, NodeSummary | NodeError]
 
 
@@ -29,8 +45,21 @@ def sort_by_epoch(summaries: Summaries) -> list[NodeClient]:
     return sorted(keys, key=keys.__getitem__)
 
 
+def wait_for_lookup(node: NodeClient, poll: Callable[[], Lookup]) -> Lookup:
+    """`node` holds each request that is pending for a second."""
+    deadline = time.monotonic() + LOOKUP_TIMEOUT_SECONDS
+    while (lookup := poll()).status == "pending":
+        if time.monotonic() > deadline:
+            raise NodeError(node.url, f"no result within {LOOKUP_TIMEOUT_SECONDS:g} s")
+    return lookup
+
+
 class FleetClient:
-    def __init__(self, nodes: Sequence[NodeClient]) -> None:
+    def __init__(
+        self, nodes: Sequence[NodeClient], load_names: Callable[[], DeviceNames] | None = None
+    ) -> None:
+        """Only with `load_names` can the client name the devices of other nodes than `nodes`."""
+        self._load_names = load_names
         if not nodes:
             raise InputError("nodes is empty; give at least one node")
         self.nodes = list(nodes)
@@ -103,6 +132,65 @@ class FleetClient:
     def find_node(self, device_id: str) -> NodeClient:
         """Return the node that hosts the device."""
         return self._find_first(f"device {device_id!r}", lambda node: node.get_device(device_id))[0]
+
+    def get_device(self, device_id: str) -> DeviceDetails:
+        """Return any device of the fleet. Raise NodeError if the mesh does not reach it."""
+        node, poll = self.prepare_lookup(device_id)
+        lookup = wait_for_lookup(node, poll)
+        if lookup.device is None:
+            raise NodeError(node.url, f"device {device_id!r} is unreachable: {lookup.reason}")
+        return lookup.device
+
+    def prepare_lookup(self, device_id: str) -> tuple[NodeClient, Callable[[], DeviceLookup]]:
+        """Return the node to ask for the device, and a function that asks it once."""
+        try:
+            node = self.find_node(device_id)
+            return node, partial(node.poll_device, device_id)
+        except InputError as error:
+            if self._load_names is None:
+                remedy = "the operator's state directory (--state) finds it through the mesh"
+                raise InputError(f"{error}; {remedy}") from None
+        except NodeError:
+            if self._load_names is None or len(self.nodes) == 1:
+                raise
+        gateway, names = self._select_gateway()
+        if device_id not in names.device_ids:
+            raise InputError(f"device {device_id!r} is revoked, or not in the state directory")
+        index = names.device_ids.index(device_id)
+        return gateway, lambda: complete_reason(gateway.poll_device(device_id, index), names)
+
+    def list_absent_devices(self) -> AbsenceList:
+        """Return the voters that missed the proposer's last wave, by ascending index."""
+        gateway, names = self._select_gateway()
+        pages: list[AbsenceLookup] = []
+        start_index: int | None = 0
+        while start_index is not None:
+            page = wait_for_lookup(gateway, partial(gateway.poll_absent_devices, start_index))
+            if page.status != "found":
+                raise NodeError(gateway.url, f"the proposer is unreachable: {page.reason}")
+            if page.next_index is not None and page.next_index <= start_index:
+                raise NodeError(gateway.url, f"the page at index {start_index} does not advance")
+            pages.append(page)
+            start_index = page.next_index
+        return AbsenceList(
+            [replace(d, device_id=names.get_identifier(d.index)) for p in pages for d in p.devices],
+            max(page.age_seconds for page in pages),
+            all(page.has_quorum for page in pages),
+        )
+
+    def _select_gateway(self) -> tuple[NodeClient, DeviceNames]:
+        """Return the node with the newest epoch, and the identifiers of its fleet, if any."""
+        summaries = self.get_summaries()
+        gateway = next(iter(sort_by_epoch(summaries)), self.nodes[0])
+        if isinstance(summary := summaries[gateway], NodeError):
+            raise summary
+        names = self._load_names() if self._load_names else DeviceNames(summary.fleet_id, ())
+        if names.fleet_id != summary.fleet_id:
+            raise InputError(
+                f"{gateway.url} belongs to fleet {summary.fleet_id}, and the state directory to "
+                f"fleet {names.fleet_id}"
+            )
+        return gateway, names
 
     def get_forecast(self, device_id: str) -> Forecast:
         subject = f"device {device_id!r}"

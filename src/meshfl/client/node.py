@@ -20,8 +20,10 @@ from urllib.parse import SplitResult, quote, urlencode, urlsplit
 import msgspec
 
 from meshfl.client.schema import (
+    AbsenceLookup,
     ChangePage,
     DeviceInfo,
+    DeviceLookup,
     DeviceReading,
     ErrorBody,
     FleetInfo,
@@ -39,6 +41,8 @@ DEFAULT_TIMEOUT_SECONDS = 5.0
 RETRY_TIMEOUT_FACTOR = 6
 CHANGES_PATH = "/v1/changes"
 CHANGE_LOG_PATH = "/v1/change-log"
+FLEET_DEVICES_PATH = "/v1/fleet/devices"
+ABSENT_DEVICES_PATH = "/v1/fleet/absent-devices"
 
 Body = TypeVar("Body")
 # msgspec prepares a type at its first use, and 0.19 can crash if another thread decodes meanwhile.
@@ -210,6 +214,16 @@ class NodeClient:
 
     def get_device(self, device_id: str) -> DeviceInfo:
         return self._get_json(build_device_path(device_id), DeviceInfo)
+
+    def poll_device(self, device_id: str, index: int | None = None) -> DeviceLookup:
+        """Start or continue a query of the mesh. A device of another node needs its `index`."""
+        path = f"{FLEET_DEVICES_PATH}/{quote(device_id, safe='')}{build_query(index=index)}"
+        return self._get_json(path, DeviceLookup)
+
+    def poll_absent_devices(self, start_index: int = 0) -> AbsenceLookup:
+        """Start or continue a query of the mesh for one page of the absent voters."""
+        path = ABSENT_DEVICES_PATH + build_query(start_index=start_index)
+        return self._get_json(path, AbsenceLookup)
 
     def get_forecast(self, device_id: str) -> Forecast:
         return self._get_json(f"{build_device_path(device_id)}/forecast", Forecast)

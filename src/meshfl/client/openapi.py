@@ -10,11 +10,13 @@ import msgspec
 
 from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.client import schema
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 API_VERSION = "1"
 BINARY = "application/octet-stream"
 TEXT = "text/plain"
 VERSION_SCHEMA = {"type": "integer", "minimum": 0, "maximum": MAX_VERSION}
+INDEX_SCHEMA = {"type": "integer", "minimum": 0, "maximum": MAX_DEVICE_COUNT - 1}
 
 
 @dataclass(frozen=True)
@@ -40,6 +42,8 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     ),
     "start": ("Sequence number of the first change", {"type": "integer", "minimum": 0}),
     "cluster_id": ("Return only the versions of this cluster", {"type": "string"}),
+    "index": ("Index of the device; required unless it is on this node", INDEX_SCHEMA),
+    "start_index": ("Return no device with a lower index", INDEX_SCHEMA),
     "version": ("Version number", VERSION_SCHEMA),
     "max_version": ("Return no version above this number", VERSION_SCHEMA),
     "newest_only": ("Return one version per cluster", {"type": "boolean", "default": False}),
@@ -50,6 +54,7 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
 }
 UNKNOWN_DEVICE = {404: "The device is not on this node"}
 MESH_QUERY_ERRORS = {503: "No device of the node runs, or the witnesses did not answer in time"}
+LOOKUP_ERRORS = {502: "The result is malformed", 503: "No device of the node runs"}
 OVERLOAD_ERROR = "With Retry-After: the node is overloaded, and the request had no effect"
 COMMON_ERRORS = {
     400: "A parameter is invalid, unknown or repeated",
@@ -73,6 +78,22 @@ OPERATIONS = (
     ),
     Operation("listDevices", "/v1/devices", "This node's devices", list[schema.DeviceInfo]),
     Operation("getDevice", "/v1/devices/{id}", "One device", schema.DeviceInfo, UNKNOWN_DEVICE),
+    Operation(
+        "getFleetDevice",
+        "/v1/fleet/devices/{id}",
+        "Any device, through the mesh",
+        schema.DeviceLookup,
+        {404: "`index` is missing, or is that of another device"} | LOOKUP_ERRORS,
+        query=("index",),
+    ),
+    Operation(
+        "listAbsentDevices",
+        "/v1/fleet/absent-devices",
+        "One page of the voters that missed the proposer's last wave",
+        schema.AbsenceLookup,
+        LOOKUP_ERRORS,
+        query=("start_index",),
+    ),
     Operation(
         "getForecast",
         "/v1/devices/{id}/forecast",
@@ -218,7 +239,8 @@ def build_openapi_document() -> dict[str, Any]:
         "info": {
             "title": "meshfl node API",
             "version": API_VERSION,
-            "description": "A node answers only for its own devices. On loopback it needs no "
+            "description": "Outside /v1/fleet, a node answers only for its own devices. "
+            "On loopback it needs no "
             "token, except for readings from a user other than root and the node's own. "
             "On any other address it needs TLS and a token: the node's write token "
             "to post readings, and the fleet's read token otherwise.",

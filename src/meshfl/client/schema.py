@@ -12,6 +12,7 @@ from meshfl.protocol.health import Cause
 from meshfl.protocol.status import State
 
 Timestamp = Annotated[datetime, Meta(tz=True)]
+LookupStatus = Literal["pending", "found", "unreachable"]
 
 
 class ErrorBody(Struct, frozen=True):
@@ -38,6 +39,57 @@ class DeviceInfo(Struct, frozen=True):
     epoch: int | None
     cluster_id: str | None
     serving: Serving | None
+
+
+class ClusterDistance(Struct, frozen=True):
+    """The scale-free distance from a device's signature to a cluster's nearest landmark."""
+
+    cluster_id: str
+    distance: float
+
+
+class DeviceDetails(DeviceInfo, frozen=True):
+    """A device of any node. `cluster_distances` has the 3 nearest, or none without a signature."""
+
+    release: str
+    cluster_distances: list[ClusterDistance]
+
+
+class AbsentDevice(Struct, frozen=True):
+    """A voter that missed the proposer's last wave. A node does not know its `device_id`.
+
+    The time since its last counted answer lies between the two bounds. `max_absent_seconds` is
+    null if the present proposer has not seen it answer, and it may then be absent for far longer.
+    """
+
+    device_id: str | None
+    index: int
+    min_absent_seconds: int
+    max_absent_seconds: int | None
+
+
+class DeviceLookup(Struct, frozen=True):
+    """Repeat the request while it is pending. `link` has the indexes of a link that is down."""
+
+    status: LookupStatus
+    reason: str | None = None
+    device: DeviceDetails | None = None
+    absence: AbsentDevice | None = None
+    link: list[int] | None = None
+
+
+class AbsenceLookup(Struct, frozen=True):
+    """Repeat the request while it is pending. `next_index` starts the next page, if there is one.
+
+    `age_seconds` and `has_quorum` describe the proposer's last wave.
+    """
+
+    status: LookupStatus
+    reason: str | None = None
+    devices: list[AbsentDevice] = []
+    next_index: int | None = None
+    age_seconds: int = 0
+    has_quorum: bool = False
 
 
 class Forecast(Struct, frozen=True):
@@ -156,6 +208,8 @@ class FleetHealth(Struct, frozen=True):
     failed_proposer_count: int = 0
     # The devices that answered, by their release.
     release_counts: dict[str, int] = {}
+    # Up to 5 nodes that have tried to connect with a revoked key in the last day.
+    revoked_peers: list[str] = []
 
 
 class FleetInfo(Struct, frozen=True):

@@ -4,16 +4,19 @@ import asyncio
 import math
 import secrets
 import time
+from collections.abc import Callable
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.client.alarms import list_alarms, list_notices
-from meshfl.client.schema import FleetInfo, NodeSummary
+from meshfl.client.node import NodeError
+from meshfl.client.schema import DeviceLookup, FleetInfo, NodeSummary
 from meshfl.client.status import FleetStatus
 from meshfl.dashboard.clusters import ClusterDetails, ClusterTracker
 from meshfl.dashboard.devices import STATES, DeviceTable, DeviceView, has_current_device
 from meshfl.dashboard.inventory import Inventory
+from meshfl.errors import InputError
 
 MIN_POLL_INTERVAL_SECONDS = 2.0
 # Lengthens the poll interval on large fleets, which bounds the load on their nodes.
@@ -57,6 +60,8 @@ class FleetMonitor:
         self._snapshot: Snapshot | None = None
         self._poll: asyncio.Task[None] | None = None
         self._poll_start_time = self._expiry_time = -math.inf
+        # The identifier of the last search that is pending, and the function that continues it.
+        self._lookup: tuple[str, Callable[[], DeviceLookup]] | None = None
 
     async def get_snapshot(self) -> Snapshot | None:
         """Return None while the first poll is running."""
@@ -70,6 +75,21 @@ class FleetMonitor:
                 pending_seconds = time.monotonic() - self._poll_start_time
                 return self._snapshot and replace(self._snapshot, pending_seconds=pending_seconds)
         return self._snapshot
+
+    async def poll_device(self, device_id: str) -> DeviceLookup | None:
+        """Start or continue a search through the mesh. Return None if none is possible."""
+        previous, self._lookup = self._lookup, None
+        try:
+            if previous is not None and previous[0] == device_id:
+                poll = previous[1]
+            else:
+                _, poll = await asyncio.to_thread(self._inventory.client.prepare_lookup, device_id)
+            lookup = await asyncio.to_thread(poll)
+        except (InputError, NodeError):
+            return None
+        if lookup.status == "pending":
+            self._lookup = device_id, poll
+        return lookup
 
     async def _update_snapshot(self) -> None:
         try:

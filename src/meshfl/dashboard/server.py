@@ -62,6 +62,11 @@ async def find_device(request: web.Request) -> web.Response:
     return build_json_response(None if row is None else devices.get_view(row))
 
 
+@routes.get("/api/lookup")
+async def poll_device(request: web.Request) -> web.Response:
+    return build_json_response(await request.app[MONITOR].poll_device(request.query.get("id", "")))
+
+
 @routes.get("/api/rows/{row:[0-9]{1,9}}")
 async def get_row(request: web.Request) -> web.Response:
     devices = request.app[MONITOR].devices

@@ -37,6 +37,7 @@ _NO_TRAINING = TrainingMerger()
 
 class WaveParticipant:
     __slots__ = (
+        "_child_voters",
         "_commit_relay",
         "_device_id",
         "_holder_children",
@@ -88,6 +89,8 @@ class WaveParticipant:
         )
         # The device's part in the newest wave.
         self.task: WaveTask[Any] | None = None
+        # Those of the newest earlier task that had any.
+        self._child_voters: tuple[tuple[int, bytes], ...] = ()
         # Set between the first part of a proposal and the last.
         self._proposal_relay: ProposalRelay | None = None
         # Where the newest collect wave found members, and the validations since then holders.
@@ -245,6 +248,8 @@ class WaveParticipant:
         relay: ProposalRelay | None = None,
     ) -> None:
         request, models = task.request, self._models
+        if self.task is not None and self.task.child_voters:
+            self._child_voters = self.task.child_voters
         self.task = task
         models.pushed_mask = 0
         if models.deferred_batches is not None and type(request) is not Propose:
@@ -266,6 +271,9 @@ class WaveParticipant:
                 for model_hash in group.model_hashes:
                     models.request_model(model_hash, base_hash=group.model_hashes[0])
         task.resume()
+
+    def list_child_voters(self) -> Iterable[tuple[int, bytes]]:
+        return reversed(self._child_voters + (self.task.child_voters if self.task else ()))
 
     def resume_task(self) -> None:
         if self.task is not None:

@@ -51,7 +51,10 @@ class HostHealth:
         self.is_certificate_expiring: Callable[[], bool] = lambda: False
         self.has_duplicate: Callable[[], bool] = lambda: False
         self.get_failed_proposer: Callable[[], FailedProposer | None] = lambda: None
-        self._get_status = get_status
+        # A node adds the problems of its links, certificate and reading files.
+        self.get_shared_status = self._get_status = get_status
+        # The nodes whose revoked certificates this node has recently refused.
+        self.revoked_peers: tuple[str, ...] = ()
         # By device, the count of epochs and of sent bytes at its previous assessment.
         self._traffic_marks: dict[int, tuple[int, int]] = {}
         self._logged_forks: deque[str] = deque(maxlen=RECENT_FORK_COUNT)
@@ -117,5 +120,6 @@ class HostHealth:
             (problem,) if pending or problem.is_reportable() else (),
             ((epoch_bytes, spec.device_id),) if is_relay and epoch_bytes else (),
             _OWN_RELEASE_COUNTS,
+            self.revoked_peers,
         )
         return HealthGroup(health, pending)

@@ -94,6 +94,9 @@ class Node:
         self.host.disk_health.has_other_write_failure = self._has_write_failure
         self.host.disk_health.get_write_seconds = self.state_writer.get_write_seconds
         self.host.health.has_duplicate = lambda: bool(self.transport.duplicates.get_reason())
+        self.host.health.get_shared_status = lambda index: self.get_status(
+            self.host.specs[index], is_shared=True
+        )
         self.transport.duplicates.is_halted = lambda: self.host.health.is_halted
         self.host.health.is_certificate_expiring = lambda: bool(
             self.credentials.certificate.describe_expiry()
@@ -130,6 +133,7 @@ class Node:
             if is_term_known and self.host.is_replaced():
                 self.request_stop(self._build_revocation_error())
             self.credentials.reload_certificate()
+            self.host.health.revoked_peers = self.transport.list_revoked_peers()
             for store in self._stores:
                 store.is_log_restart_paused = is_being_copied(store.path)
             await self.store_changes()
@@ -143,12 +147,16 @@ class Node:
             await forecasting.reload_changed_files()
             self.driver.schedule_slice()
 
-    def get_status(self, spec: DeviceSpec) -> DeviceStatus:
-        """Return the host's status of a device, with problems of its readings or certificate."""
+    def get_status(self, spec: DeviceSpec, *, is_shared: bool = False) -> DeviceStatus:
+        """Return the host's status of a device, with problems of its readings or certificate.
+
+        With `is_shared`, the reason quotes no reading file, so it may cross the mesh.
+        """
         status = self.host.get_status(spec.index, self.transport.describe_link_problem())
         if status is None:
             return STOPPED_STATUS
-        problems = [*self.forecasting.list_problems(spec)] if self.forecasting else []
+        forecasting = self.forecasting
+        problems = forecasting.list_problems(spec, is_shared=is_shared) if forecasting else []
         if duplicate := self.transport.duplicates.get_reason():
             if self.transport.duplicates.is_refused:
                 return replace(STOPPED_STATUS, reason=duplicate)

@@ -28,6 +28,7 @@ COUNT_NAMES = (
 # Each entry costs every device about 15 bytes up and 15 bytes down the tree.
 MAX_WORST_COUNT = 5
 MAX_RELAY_COUNT = 3
+MAX_REVOKED_PEER_COUNT = 5
 # The devices of any further releases count under OTHER_RELEASES.
 MAX_RELEASE_COUNT = 8
 OTHER_RELEASES = "other"
@@ -67,6 +68,8 @@ class Health(WireStruct, frozen=True):
     release_counts: Annotated[dict[str, Count], Meta(max_length=MAX_RELEASE_COUNT + 1)] = field(
         default_factory=dict
     )
+    # The first names of the nodes that have recently tried to connect with a revoked certificate.
+    revoked_peers: Annotated[tuple[str, ...], Meta(max_length=MAX_REVOKED_PEER_COUNT)] = ()
 
 
 class HealthGroup(WireStruct, frozen=True):
@@ -84,11 +87,13 @@ def merge_health(parts: Sequence[Health]) -> Health:
     """`parts` describe disjoint sets of devices."""
     if len(parts) == 1:
         return parts[0]
+    revoked_peers = {name for part in parts for name in part.revoked_peers}
     return Health(
         tuple(map(sum, zip(*[part.counts for part in parts], strict=True))),
         tuple(nlargest(MAX_WORST_COUNT, [problem for part in parts for problem in part.worst])),
         tuple(nlargest(MAX_RELAY_COUNT, [relay for part in parts for relay in part.relays])),
         _merge_release_counts(parts),
+        tuple(sorted(revoked_peers)[:MAX_REVOKED_PEER_COUNT]),
     )
 
 

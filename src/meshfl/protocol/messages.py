@@ -4,11 +4,12 @@ The only fields derived from readings are signatures with their aggregates, mode
 their validation losses, and models. Messages are immutable, so devices of one process share them.
 
 Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages, 60 to 79 here,
-and 80 and up in cluster_messages.
+80 to 99 in cluster_trees, and 100 and up in inspection.
 """
 
 from meshfl.archive.wire.messages import ArchiveMessage
 from meshfl.cluster_trees.wire.messages import ClusterMessage
+from meshfl.inspection.wire.messages import InspectionMessage
 from meshfl.protocol.mesh_messages import MeshMessage
 from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import RoundMessage
@@ -38,6 +39,7 @@ Message = (
     | RoundMessage
     | ClusterMessage
     | ArchiveMessage
+    | InspectionMessage
     | SealMessage
     | ForkNotice
     | LinkUp

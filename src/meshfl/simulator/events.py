@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from meshfl.faults.actions import NodeAction
+from meshfl.inspection.wire.messages import Query
 from meshfl.protocol.settings import DeviceSpec
 
 # The source of the events that no node sends.
@@ -79,6 +80,13 @@ class ChangePacket(Struct, frozen=True, tag=True):
     data: bytes
 
 
+class StartQuery(Struct, frozen=True, tag=True):
+    """An operator queries the mesh through the device `index`."""
+
+    index: int
+    query: Query
+
+
 class WriteDone(Struct, frozen=True, tag=True):
     """The fsync that the node started during its boot number `boot_count` has completed."""
 
@@ -96,6 +104,7 @@ Event = (
     | SwitchIncarnation
     | PostChanges
     | ChangePacket
+    | StartQuery
     | WriteDone
     | NodeAction
 )

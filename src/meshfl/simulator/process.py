@@ -13,6 +13,7 @@ from meshfl.faults.links import FaultyLinks
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback
+from meshfl.inspection.wire.messages import QueryResult
 from meshfl.protocol import history
 from meshfl.protocol.store import WriteBatch
 from meshfl.protocol.workload import Workload
@@ -31,6 +32,7 @@ from meshfl.simulator.events import (
     PostChanges,
     RadioCharges,
     Revoke,
+    StartQuery,
     WriteDone,
 )
 from meshfl.simulator.medium import Medium
@@ -65,6 +67,8 @@ class SimulatedProcess:
         self.is_paused = False
         # (source node, event) pairs that wait for the next slice.
         self.inputs: deque[tuple[int, Event]] = deque()
+        # By the device that sent them.
+        self.query_results: dict[int, list[QueryResult]] = {}
         self._data, self._store, self._connections = data, store, connections
         self._profile = profile = options.profile
         self._random, self._channel = random, channel
@@ -219,6 +223,9 @@ class SimulatedProcess:
                 self._set_conditions(event.conditions, time)
             case SetDeviceRunning() if event.device in self.host.specs:
                 self._set_device_running(event)
+            case StartQuery() if self.host.get_device(event.index):
+                on_result = self.query_results[event.index].append
+                self.host.start_query(event.index, event.query, on_result, self._now)
             case Enroll():
                 self._enroll_device(event)
             case Revoke():

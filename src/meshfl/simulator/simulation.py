@@ -19,6 +19,7 @@ from meshfl.archive.layout import read_model
 from meshfl.faults.actions import Action, ReplaceDevice, SetCuts, SetPaused, StartNode, StopNode
 from meshfl.faults.injector import FaultInjector
 from meshfl.host.host import Host
+from meshfl.inspection.wire.messages import Query, QueryResult
 from meshfl.node.changes import CertificateRevocation, PolicyChange
 from meshfl.protocol.history import Entry
 from meshfl.protocol.policy import Directive
@@ -31,11 +32,13 @@ from meshfl.simulator.events import (
     Event,
     PostChanges,
     Revoke,
+    StartQuery,
     SwitchIncarnation,
 )
 from meshfl.simulator.network import Network
 from meshfl.simulator.node import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
+from meshfl.simulator.process import SimulatedProcess
 from meshfl.simulator.shard import Shard
 from meshfl.simulator.signing import ChangeSigner
 from meshfl.simulator.store import MemoryStore
@@ -95,9 +98,16 @@ class Simulation:
 
     def get_hosts(self) -> dict[int, Host]:
         """Return the host of each running node, for inspection. Needs a `worker_count` of 1."""
-        if not isinstance(self._shard, Shard):
-            raise ValueError("the hosts run in worker processes; set worker_count to 1")
-        return {n: node.process.host for n, node in self._shard.nodes.items() if node.process}
+        return {node: process.host for node, process in self._get_processes().items()}
+
+    def start_query(self, index: int, query: Query) -> list[QueryResult]:
+        """Query the mesh through the running device `index`. Needs a `worker_count` of 1.
+
+        Return a list to which the results of that device's queries are appended.
+        """
+        node = int(self.plan.placement.get_nodes([index])[0])
+        self._send_event(self.time, node, StartQuery(index, query))
+        return self._get_processes()[node].query_results.setdefault(index, [])
 
     def get_statuses(self) -> dict[int, DeviceStatus]:
         """Return the status of each running device. Needs a `worker_count` of 1."""
@@ -189,6 +199,11 @@ class Simulation:
         """Sign `directive`, and post all changes so far to `node`, which ignores them if down."""
         self._signer.sign_change(PolicyChange(0, directive))
         self._send_event(self.time, node, PostChanges(self.signed_changes.copy()))
+
+    def _get_processes(self) -> dict[int, SimulatedProcess]:
+        if not isinstance(self._shard, Shard):
+            raise ValueError("the hosts run in worker processes; set worker_count to 1")
+        return {n: node.process for n, node in self._shard.nodes.items() if node.process}
 
     def _run_window(self, end_time: float) -> bool:
         """Return False if nothing can happen any more."""

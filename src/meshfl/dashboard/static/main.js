@@ -2,7 +2,14 @@
 
 import { computeColors } from "./colors.js";
 import { DeviceMap } from "./map.js";
-import { describeMissingDevice, renderLegend, renderPanels, renderSelection, setContent } from "./panels.js";
+import {
+  describeMissingDevice,
+  renderLegend,
+  renderLookup,
+  renderPanels,
+  renderSelection,
+  setContent,
+} from "./panels.js";
 
 // Their sum bounds the time until the page shows that its server is frozen or cut off.
 const POLL_INTERVAL_SECONDS = 2;
@@ -48,7 +55,18 @@ function clearSelection(text) {
   setContent("selection", text);
 }
 
-async function selectDevice(path, shouldCenter = false) {
+// Returns null if the mesh cannot be asked for this ID, or after another selection.
+async function searchMesh(deviceId, expectedCount) {
+  while (selectionCount === expectedCount) {
+    const lookup = await fetchResource(`lookup?${new URLSearchParams({ id: deviceId })}`).catch(() => null);
+    if (lookup?.status !== "pending") return lookup;
+    if (selectionCount === expectedCount) setContent("selection", "Searching the mesh…");
+  }
+  return null;
+}
+
+// `searchedId` is null for a click on the map.
+async function selectDevice(path, searchedId = null) {
   clearSelection("Searching…");
   const expectedCount = selectionCount;
   const device = await fetchResource(path).catch((error) => error);
@@ -56,8 +74,15 @@ async function selectDevice(path, shouldCenter = false) {
   if (device instanceof Error) {
     return setContent("selection", `Unknown: the request to meshfl dashboard failed (${describeError(device)}).`);
   }
+  map.selectRow(device?.row ?? null, searchedId !== null && device !== null);
+  const deviceId = device?.device_id ?? searchedId?.trim();
+  if (deviceId && (device === null || device.state === "unknown")) {
+    const lookup = await searchMesh(deviceId, expectedCount);
+    if (selectionCount !== expectedCount) return;
+    // Polls do not refresh it, since each query costs radio time.
+    if (lookup) return renderLookup(deviceId, lookup);
+  }
   selectedRow = device?.row ?? null;
-  map.selectRow(selectedRow, shouldCenter && device !== null);
   if (device) renderSelection(device);
   else setContent("selection", describeMissingDevice(snapshot));
 }
@@ -129,6 +154,7 @@ colorMode.addEventListener("change", updateColors);
 document.getElementById("reset-view").addEventListener("click", () => map.resetView());
 document.getElementById("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  selectDevice(`device?${new URLSearchParams({ id: event.target.device.value })}`, true);
+  const id = event.target.device.value;
+  selectDevice(`device?${new URLSearchParams({ id })}`, id);
 });
 pollServer();

@@ -287,6 +287,21 @@ export function describeMissingDevice(snapshot) {
   return "Unknown: no node that responds hosts this ID. It may be on another node.";
 }
 
+export function renderLookup(deviceId, { device, reason }) {
+  const distances = device?.cluster_distances.map((entry) => `${entry.cluster_id} ${entry.distance.toFixed(2)}`);
+  const details = device
+    ? [
+        device.reason ? `${device.state} (${device.reason})` : device.state,
+        device.cluster_id && `cluster ${device.cluster_id}`,
+        device.serving && `version ${device.serving.version}`,
+        `release ${device.release}`,
+        distances.length && `distances ${distances.join(" / ")}`,
+      ]
+    : [`unreachable: ${reason}`];
+  const source = `asked through the mesh at ${new Date().toLocaleTimeString()}`;
+  setContent("selection", createElement("strong", {}, deviceId), `: ${details.filter(Boolean).join(", ")}; ${source}`);
+}
+
 export function renderSelection(device) {
   const name = createElement("strong", {}, device.device_id);
   if (device.state === "unknown") {

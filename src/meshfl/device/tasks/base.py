@@ -63,6 +63,8 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
     waves: Waves
     replica: Replica
     state: TaskState = CATCHING_UP
+    # In a census or collect wave, each child with each vote set that it sent. See inspection.relay.
+    child_voters: tuple[tuple[int, bytes], ...] = ()
 
     def resume(self) -> None:
         replica, header = self.replica, self.request.header

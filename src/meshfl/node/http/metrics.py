@@ -61,6 +61,10 @@ class NodeCollector(Collector):
             "failed_proposer": health.failed_proposer_count,
         }
         yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", problems)
+        description = "Nodes, up to 5, that tried to connect with a revoked key in the last day."
+        yield GaugeMetricFamily(
+            "meshfl_fleet_revoked_peers", description, len(health.revoked_peers)
+        )
         releases = health.release_counts
         yield _build_gauge("fleet_release_devices", "The same by release.", "release", releases)
         relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)

@@ -124,6 +124,7 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
         fork_count=max(counts["fork"], node.host.health.count_forked_devices()),
         failed_proposer_count=counts["failed_proposer"],
         release_counts=health.release_counts,
+        revoked_peers=list(health.revoked_peers),
         busiest_relays=[schema.Relay(name, byte_count) for byte_count, name in health.relays],
     )
 

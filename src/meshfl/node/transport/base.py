@@ -20,6 +20,7 @@ from meshfl.node.transport.compatibility import NodeLevels, check_compatibility
 from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.suspension import PeerSuspension
+from meshfl.protocol.health import MAX_REVOKED_PEER_COUNT
 from meshfl.protocol.levels import FIRST_LEVEL
 
 # Bounds the log under a flood: at most this many distinct warnings per interval.
@@ -27,6 +28,8 @@ MAX_WARNING_COUNT = 100
 WARNING_INTERVAL_SECONDS = 600.0
 # Time for a revoked node to download its revocation, and to pass it on before it stops.
 REVOCATION_GRACE_SECONDS = 20.0
+# The fleet's health names a revoked node for this long after its last attempt to connect.
+REVOKED_PEER_SECONDS = 24 * 3600.0
 # A peer's notice is not signed by the operator, so the node reports it and keeps running.
 REVOKED_BY_PEER = (
     "it refuses this node's certificate, which the operator revoked; "
@@ -78,6 +81,8 @@ class Transport(ABC):
         self._unreachable_names: set[str] = set()
         # By peer name, why the last attempt at a link failed although the peer answered.
         self._link_problems: dict[str, str] = {}
+        # By node name, when a revoked certificate was last refused.
+        self._revoked_peer_times: dict[str, float] = {}
         self._send_blocked: Collection[str] = ()
         self._receive_blocked: Collection[str] = ()
 
@@ -123,6 +128,14 @@ class Transport(ABC):
     def record_refusal(self, reason: str) -> None:
         self.refusal_count += 1
         self._warn_once(f"refused a connection: {reason}")
+
+    def list_revoked_peers(self) -> tuple[str, ...]:
+        """Return the first names of the nodes whose revoked certificates were recently refused."""
+        min_time = time.monotonic() - REVOKED_PEER_SECONDS
+        names = (
+            name for name, last_time in self._revoked_peer_times.items() if last_time > min_time
+        )
+        return tuple(sorted(names)[:MAX_REVOKED_PEER_COUNT])
 
     def describe_link_problem(self) -> str | None:
         """Return why running peers have no link to this node. Of several causes, return one."""
@@ -188,6 +201,7 @@ class Transport(ABC):
         if certificate.name == self._config.name:
             raise ProtocolError("the peer has this node's own name")
         if self._changes.is_revoked(certificate):
+            self._revoked_peer_times[certificate.name] = time.monotonic()
             raise ProtocolError(f"the certificate of {certificate.name} is revoked")
         if certificate.is_expired:
             raise ProtocolError(f"the certificate of {certificate.name} has expired")

@@ -1,0 +1,86 @@
+"""`meshfl device list` and `meshfl device show`."""
+
+from datetime import timedelta
+from typing import Annotated
+
+import typer
+
+from meshfl.cli import client_options as options
+from meshfl.client.inspection import describe_absence
+from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
+from meshfl.errors import InputError
+
+
+def run_list(
+    is_absent: Annotated[
+        bool, typer.Option("--absent", help="The voters that do not answer. Required.")
+    ] = False,
+    state_directory: options.StateOption = None,
+    urls: options.UrlOption = None,
+    as_json: options.JsonOption = False,
+    token: options.TokenOption = None,
+    token_file: options.TokenFileOption = None,
+    ca_file: options.CaFileOption = None,
+    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Name the voters that missed the proposer's last wave, and for how long they are absent."""
+    if not is_absent:
+        raise InputError("pass --absent; `meshfl status` counts the devices that answer")
+    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    absences = client.list_absent_devices()
+    if as_json:
+        options.print_json(absences.devices)
+    else:
+        age = timedelta(seconds=absences.age_seconds)
+        print(f"Voters that missed the proposer's last wave, {age} ago: {len(absences.devices):,}")
+        # A rich table takes a minute for 100,000 rows.
+        for device in absences.devices:
+            name = device.device_id or f"index {device.index}"
+            print(f"{name}: absent for {describe_absence(device)}")
+    if not absences.has_quorum:
+        typer.echo(
+            "warning: that wave had no quorum, so these devices may be running on the other side "
+            "of a cut; ask another node before you revoke any",
+            err=True,
+        )
+    if unnamed_count := sum(device.device_id is None for device in absences.devices):
+        typer.echo(
+            f"warning: {unnamed_count:,} devices have only an index; unless they are revoked, pass "
+            "--state with the operator's current state directory",
+            err=True,
+        )
+
+
+def run_show(
+    device_id: Annotated[
+        str, typer.Argument(metavar="DEVICE_ID", help="Identifier of the device.")
+    ],
+    state_directory: options.StateOption = None,
+    urls: options.UrlOption = None,
+    as_json: options.JsonOption = False,
+    token: options.TokenOption = None,
+    token_file: options.TokenFileOption = None,
+    ca_file: options.CaFileOption = None,
+    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Show any device, through the mesh. Exits 2 if it cannot be reached."""
+    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    device = client.get_device(device_id)
+    if as_json:
+        options.print_json(device)
+        return
+    serving = device.serving
+    distances = (f"{entry.cluster_id} {entry.distance:.2f}" for entry in device.cluster_distances)
+    values = {
+        "Device": device.device_id,
+        "State": device.state,
+        "Reason": device.reason,
+        "Epoch": device.epoch,
+        "Cluster": device.cluster_id,
+        "Serving": serving
+        and f"version {serving.version} of {serving.cluster_id}, round {serving.round}",
+        "Release": device.release,
+        "Distances": ", ".join(distances) or None,
+    }
+    for name, value in values.items():
+        print(f"{name + ':':<11}{'-' if value is None else value}")

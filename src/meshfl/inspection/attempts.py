@@ -1,0 +1,65 @@
+"""Repeats a gateway's query until it has a result. Each attempt takes the tree as it is by then.
+
+On field links, for example, attempts start after 0, 10, 30, 70 and 150 s, and the query ends after
+300 s. The result of an earlier attempt still counts.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from meshfl.inspection.relay import QueryRelay, ResultCallback, get_limits
+from meshfl.inspection.wire.messages import (
+    DeviceQuery,
+    InspectionRequest,
+    Query,
+    QueryFailure,
+    QueryResult,
+)
+from meshfl.protocol.effects import Port
+
+# Only the next wave replaces a route through a lost relay, and that may be 15 minutes away.
+MAX_LOST_RELAY_COUNT = 3
+
+
+class QueryAttempts:
+    def __init__(
+        self,
+        port: Port,
+        relay: QueryRelay,
+        draw_nonce: Callable[[], int],
+        query: Query,
+        on_result: ResultCallback,
+    ) -> None:
+        """`on_result` is called once, unless the device stops before."""
+        self._port, self._relay, self._draw_nonce, self._query = port, relay, draw_nonce, query
+        self._on_result: ResultCallback | None = on_result
+        self._lost_relay_count = 0
+        # That of the newest attempt that has ended.
+        self._failure = QueryFailure("timeout")
+
+    def start(self) -> None:
+        limits = get_limits(self._port.has_field_links)
+        self._port.call_later(limits.timeout_seconds, lambda: self._finish_query(self._failure))
+        self._start_attempt(limits.retry_seconds)
+
+    def _start_attempt(self, retry_seconds: float) -> None:
+        if self._on_result is not None:
+            self._port.call_later(retry_seconds, partial(self._start_attempt, 2 * retry_seconds))
+            request = InspectionRequest(self._draw_nonce(), False, self._query)
+            self._relay.handle_request(request, self._handle_result)
+
+    def _handle_result(self, result: QueryResult) -> None:
+        if not isinstance(result, QueryFailure) or result.cause in ("absent", "unknown"):
+            self._finish_query(result)
+            return
+        self._failure = result
+        if result.cause == "link_down":
+            self._lost_relay_count += 1
+            is_own_link = self._query == DeviceQuery(result.link[1])
+            if is_own_link or self._lost_relay_count >= MAX_LOST_RELAY_COUNT:
+                self._finish_query(result)
+
+    def _finish_query(self, result: QueryResult) -> None:
+        on_result, self._on_result = self._on_result, None
+        if on_result is not None:
+            on_result(result)
