@@ -25,6 +25,7 @@ from meshfl.consensus.quorum import decode_vote_set
 from meshfl.errors import ProtocolError
 from meshfl.membership.wire.messages import ChoiceRequest, JoinRetry, Signature
 from meshfl.membership.wire.reports import Survey
+from meshfl.protocol.answers import CensusAnswer, CollectAnswer
 from meshfl.protocol.index_runs import decode_runs
 from meshfl.protocol.messages import ForkNotice, Message
 from meshfl.protocol.records import NO_EPOCH, Bundle, compute_hash, decode_indexes, open_bundle
@@ -86,6 +87,7 @@ def _check_archived_version(archived: ArchivedVersion) -> None:
 _CHECKS: dict[type, Callable[[Any], object]] = {
     ArchivedVersion: _check_archived_version,
     Bundle: lambda bundle: bundle.is_delta or open_bundle(bundle, NO_EPOCH),
+    **dict.fromkeys((CensusAnswer, CollectAnswer), lambda a: decode_vote_set(a.abstainers)),
     ChoiceRequest: lambda request: (
         decode_record(request.partition),
         decode_indexes(request.excluded),
