@@ -156,7 +156,7 @@ def test_directory_refuses_other_owners_and_a_second_user(tmp_path):
         with pytest.raises(InputError, match="belongs to node-0"), open_directory(tmp_path, other):
             pass
     older = Identity("fleet", "node-0", format_version=2)
-    with pytest.raises(StorageError, match="format version 3"), open_directory(tmp_path, older):
+    with pytest.raises(StorageError, match="format version 4"), open_directory(tmp_path, older):
         pass
     with pytest.raises(InputError, match="already a data directory"):
         format_directory(tmp_path, IDENTITY, [0], build_epoch(0, [0]))

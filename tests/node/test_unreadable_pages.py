@@ -19,7 +19,7 @@ from tests.node.test_write_ahead_log import COUNT_NAME, LOG_NAME, read_rows, wri
 # Prints the number of rows that an export finds, and then a start.
 READER = """
 import pathlib, sys
-from meshfl.node.storage import unreadable_pages
+from meshfl.storage import unreadable_pages
 from meshfl.storage.data_directory import READINGS_FILE, Identity, open_store
 from meshfl.node.storage.export import open_snapshot
 unreadable_pages.RETRY_DELAYS_SECONDS = [0]

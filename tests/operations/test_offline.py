@@ -59,8 +59,12 @@ def test_a_damaged_model_costs_only_its_own_version(fleet, tmp_path):
     database = data_directory / "state.sqlite"
     # Closing the store moves the log's content into the database file.
     SqliteStore(database).close()
-    tail = Path(first["path"]).read_bytes()[-400:]
-    database.write_bytes(database.read_bytes().replace(tail, b"?" * len(tail)))
+    model, *other_models = (Path(saved["path"]).read_bytes() for saved in (first, second, *others))
+    # Versions share their header and the tensors that a round did not train.
+    parts = (model[start : start + 64] for start in range(0, len(model), 64))
+    content = database.read_bytes()
+    part = next(p for p in parts if p in content and not any(p in m for m in other_models))
+    database.write_bytes(content.replace(part, b"?" * len(part)))
     assert run_json(*command, "--version", second["version"]) == [second]
     with pytest.raises(MeshflError, match="another witness"):
         run_command(*command, "--version", first["version"])
