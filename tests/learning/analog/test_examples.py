@@ -70,9 +70,9 @@ def test_any_step_and_history_give_finite_gradients():
 
 
 def test_pretraining_is_reproducible_and_lowers_the_loss():
-    first, second = (pretrain_parameters(40, worker_count=2, seed=3) for _ in range(2))
+    first, second = (pretrain_parameters(120, worker_count=2, seed=3) for _ in range(2))
     for name, tensor in first.items():
         np.testing.assert_array_equal(tensor, second[name])
     examples = generate_examples(np.random.default_rng(4))
     initial = draw_initial_parameters(np.random.default_rng(3))
-    assert np.median(compute_losses(first, examples)) < np.median(compute_losses(initial, examples))
+    assert compute_losses(first, examples).mean() < 0.9 * compute_losses(initial, examples).mean()

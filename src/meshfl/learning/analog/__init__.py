@@ -1,4 +1,4 @@
-"""A network of about 10,000 parameters that forecasts a load from earlier moments of that load.
+"""A network of 11,800 parameters that forecasts a load from earlier moments of that load.
 
 An analog is an earlier origin in the device's own history: the same time on an earlier day, or a
 moment with similar preceding loads. The network weights what followed each analog. It keeps no

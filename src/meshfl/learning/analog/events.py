@@ -4,66 +4,14 @@ A lasting change affects the readings and the targets; a fault affects only the 
 meter swaps and clock shifts are deliberately absent: the benchmark measures generalization on them.
 """
 
-from collections.abc import Callable
-
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from meshfl.learning.analog.windows import Windows
+from meshfl.learning.analog.episode import Episode
 from meshfl.learning.arrays import Floats
 
 # The gain and the offset in kW of a change, each a scalar or one value for each column.
 Change = tuple[ArrayLike, ArrayLike]
-
-_MAX_EVENT_AGE_DAYS = 24
-
-
-class Episode:
-    """One row of a Windows. Methods change `readings` and `true_loads` in place."""
-
-    def __init__(
-        self, windows: Windows, row: int, true_loads: Floats, random: np.random.Generator
-    ) -> None:
-        self.random, self.day_steps = random, windows.day_steps
-        self.readings, self.true_loads = windows.loads[row], true_loads
-        self.weekdays, self.is_rest_day = windows.weekdays[row], windows.is_rest_day[row]
-        # The columns of the first reading, and of the step after the origin.
-        self.start, self.stop = int(np.argmax(true_loads == true_loads)), windows.origin_column + 1
-        self.first_slot = int(windows.local_origins[row] + 1) % self.day_steps
-        magnitudes = np.abs(true_loads[true_loads == true_loads])
-        self.mean_kw, self.peak_kw = float(magnitudes.mean()), float(magnitudes.max())
-        # The steps that one reading covers.
-        self.repeat_count = 1
-        # How the lasting changes affect the error that is achievable.
-        self.error_factor, self.added_error_kw = 1.0, 0.0
-
-    def draw_size(self, minimum: float, maximum: float) -> float:
-        """Draw from a log-uniform distribution."""
-        return float(minimum * (maximum / minimum) ** self.random.random())
-
-    def draw_choice(self, *choices: float) -> float:
-        return choices[int(self.random.random() * len(choices))]
-
-    def draw_steps(self, min_hours: float, max_hours: float) -> int:
-        return max(round(self.draw_size(min_hours, max_hours) * self.day_steps / 24), 1)
-
-    def draw_age(self, min_steps: float) -> int:
-        """Draw a number of newest steps. Young events are the hardest, and the most frequent."""
-        max_steps = min(_MAX_EVENT_AGE_DAYS * self.day_steps, self.stop - self.start)
-        min_steps = max(min_steps, self.draw_choice(0, 0, 0, self.day_steps / 2))
-        return round(self.draw_size(min(min_steps, max_steps), max_steps))
-
-    def draw_ended_run(self, min_hours: float, max_hours: float) -> slice:
-        """Draw columns before the origin. At least a third of the history stays outside them."""
-        stop = max(self.stop - self.draw_age(2 * self.repeat_count), self.start + 1)
-        length = min(self.draw_steps(min_hours, max_hours), 2 * (self.stop - self.start) // 3)
-        return slice(max(stop - length, self.start), stop)
-
-    def repeat_shape(self, compute_shape: Callable[[Floats], ArrayLike]) -> Floats:
-        """Return one value for each column from a function of the hour of the day."""
-        slots = (np.arange(self.day_steps, dtype=np.float32) + self.first_slot) % self.day_steps
-        shape = np.asarray(compute_shape((slots + 0.5) * np.float32(24 / self.day_steps)))
-        return np.tile(shape.astype(np.float32), len(self.readings) // self.day_steps)
 
 
 def distort_episode(episode: Episode, is_short: bool, has_events: bool, is_coarse: bool) -> None:
@@ -79,7 +27,7 @@ def distort_episode(episode: Episode, is_short: bool, has_events: bool, is_coars
         for index in np.sort(np.searchsorted(_CUMULATIVE_SHARES, random.random(count))):
             _EVENTS[index](episode)
     if episode.repeat_count > 1:
-        if random.random() < 0.15:
+        if has_events and random.random() < 0.35:
             _inject_lone_faults(episode)
         _repeat_readings(episode)
 
@@ -185,16 +133,9 @@ def _inject_idle_day(episode: Episode) -> None:
 
 
 def _inject_ended_change(episode: Episode) -> None:
-    choice = episode.random.random()
-    draw_change = (
-        _draw_outage
-        if choice < 0.3
-        else _draw_constant
-        if choice < 0.55
-        else _draw_factor
-        if choice < 0.75
-        else _draw_change
-    )
+    """A new schedule or solar plant rarely ends, so most of these changes are of other kinds."""
+    kinds = _draw_outage, _draw_constant, _draw_factor, _draw_change
+    draw_change = kinds[np.searchsorted([0.3, 0.55, 0.75], episode.random.random())]
     _apply_change(episode.readings, draw_change(episode), episode.draw_ended_run(2, 200))
 
 
@@ -223,8 +164,8 @@ def _inject_daily_code(episode: Episode) -> None:
     day_steps, length = episode.day_steps, episode.draw_steps(0.1, 2.5)
     stop = episode.stop - day_steps + episode.draw_steps(0.25, 20)
     for _ in range(int(episode.draw_choice(2, 2, 2, 3)) if day_steps >= 24 else 0):
-        episode.readings[max(stop - length, 0) : max(stop, 0)] *= 0
-        episode.readings[max(stop - length, 0) : max(stop, 0)] += value
+        run = episode.readings[max(stop - length, 0) : max(stop, 0)]
+        run[run == run] = value
         stop -= day_steps
 
 
@@ -263,9 +204,8 @@ def _inject_gaps(episode: Episode) -> None:
         # Some times of day never have a reading.
         ages, length = np.arange(len(readings), 0, -1), episode.draw_steps(0.25, 12)
         phase = episode.draw_choice(0, 1, episode.draw_steps(1, 12))
-        readings[(-ages - 1 - phase) % episode.day_steps < min(length, episode.day_steps - 1)] = (
-            np.nan
-        )
+        slots = (-ages - 1 - phase) % episode.day_steps
+        readings[slots < min(length, episode.day_steps - 1)] = np.nan
     elif episode.stop - episode.start > 4 * episode.day_steps:
         episode.readings[episode.stop - episode.draw_steps(0.25, 12) :] = np.nan
 

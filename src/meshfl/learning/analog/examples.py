@@ -4,10 +4,10 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from meshfl.learning.analog.cluster_expert import ModelForecasts, select_model_forecasts
-from meshfl.learning.analog.events import Episode, distort_episode
+from meshfl.learning.analog.episode import Episode
+from meshfl.learning.analog.events import distort_episode
 from meshfl.learning.analog.history import take_columns
 from meshfl.learning.analog.inputs import Inputs, build_inputs
 from meshfl.learning.analog.reductions import compute_mean, compute_median, fill_missing
@@ -28,8 +28,8 @@ class Examples(NamedTuple):
     # [example, lead], in units of `inputs.scales`: the true load or NaN, and a typical error.
     targets: Floats
     error_units: Floats
-    # [example]
-    has_events: NDArray[np.bool_]
+    # [example]: 1 for a load with normal errors, and more for one with rare peaks.
+    peak_factors: Floats
 
 
 class Episodes(NamedTuple):
@@ -42,7 +42,7 @@ class Episodes(NamedTuple):
     # [example, lead]: indexes into the horizon, and a typical error in kW.
     lead_indexes: Indexes
     error_units: Floats
-    has_events: NDArray[np.bool_]
+    peak_factors: Floats
 
     @property
     def leads(self) -> Indexes:
@@ -85,6 +85,7 @@ def draw_episodes(
     max_leads = np.minimum([2, 4, 4, max(horizon // 4, 4), horizon, horizon], horizon)
     lead_indexes = random.integers(max_leads, size=(len(rows), LEADS_PER_EXAMPLE))
     error_units = _estimate_errors(windows, np.arange(1, horizon + 1))
+    peak_factors = _measure_peaks(windows)
     has_reading = np.isfinite(true_loads[:, : windows.origin_column + 1]).any(1)
     shares = event_share * np.array([_SHORT_HISTORY_SHARE, 1, _COARSE_METER_SHARE])
     draws = random.random((len(rows), 3)) < shares
@@ -95,7 +96,7 @@ def draw_episodes(
     if event_share and horizon > LEADS_PER_EXAMPLE:
         lead_indexes[:, -1] = _draw_peak_leads(windows, random)
     error_units = np.take_along_axis(error_units, lead_indexes, 1)
-    return Episodes(windows, true_loads, lead_indexes, error_units, draws[:, 1])
+    return Episodes(windows, true_loads, lead_indexes, error_units, peak_factors)
 
 
 def predict_episodes(
@@ -130,7 +131,7 @@ def build_examples(episodes: Episodes, model: ModelForecasts | None) -> Examples
         inputs,
         np.where(is_usable, episodes.targets / scales, np.float32(np.nan)),
         np.where(is_usable, episodes.error_units / np.abs(scales), np.float32(1)),
-        episodes.has_events,
+        episodes.peak_factors,
     )
 
 
@@ -144,7 +145,7 @@ def concatenate_examples(parts: Sequence[Examples]) -> Examples:
 def select_examples(examples: Examples, rows: Indexes | slice) -> Examples:
     inputs = Inputs(*(values[rows] for values in examples.inputs))
     return Examples(
-        inputs, examples.targets[rows], examples.error_units[rows], examples.has_events[rows]
+        inputs, examples.targets[rows], examples.error_units[rows], examples.peak_factors[rows]
     )
 
 
@@ -159,6 +160,15 @@ def _draw_peak_leads(windows: Windows, random: np.random.Generator) -> Indexes:
     medians = compute_median(windows.loads[:, origin + 1 - 3 * day_steps : origin + 1])
     distances = fill_missing(compute_mean(np.abs(loads - medians[:, None, None])))
     return np.asarray(np.argmax(distances**2 / random.exponential(size=distances.shape), axis=1))
+
+
+def _measure_peaks(windows: Windows) -> Floats:
+    """Return the root mean square of the changes over a day, relative to their mean magnitude."""
+    day_steps = windows.day_steps
+    changes = np.abs(windows.loads[:, day_steps:] - windows.loads[:, :-day_steps])
+    ratios = np.sqrt(compute_mean(changes**2)) / compute_mean(changes)
+    # The ratio of a normal distribution is sqrt(pi / 2).
+    return np.fmax(ratios / np.float32(np.sqrt(np.pi / 2)), 1)
 
 
 def _estimate_errors(windows: Windows, leads: Indexes) -> Floats:

@@ -16,7 +16,7 @@ from meshfl.learning.analog.reductions import (
 from meshfl.learning.analog.windows import Indexes
 from meshfl.learning.arrays import Floats
 
-SIMPLE_EXPERT_COUNT = 15
+SIMPLE_EXPERT_COUNT = 16
 
 
 class Regressions(NamedTuple):
@@ -25,6 +25,8 @@ class Regressions(NamedTuple):
     # [row, column]: the history minus its baseline, and the baseline of the scaled loads.
     anomalies: Floats
     scaled_baseline: Floats
+    # [row, 1]: the mean scaled load in rare peaks, which the compressed baseline lacks.
+    peak_loads: Floats
     anomaly_model: Autoregression
     level_model: Autoregression
     # [row, lead]: the baseline, that plus the forecast anomaly, and a forecast without a baseline.
@@ -53,6 +55,7 @@ def fit_regressions(history: History, leads: Indexes) -> Regressions:
     baseline, scaled_baseline = compute_baselines(history, quantiles)
     profile = take_columns(baseline, history.windows.origin_column + leads)
     anomalies = past - baseline[:, : past.shape[1]]
+    week = slice(past.shape[1] - 7 * day_steps, past.shape[1])
     level = _compute_recent_median(history, 3 * history.spans[-1])
     anomaly_model = forecast_series(anomalies, leads, 7 * day_steps)
     level_model = forecast_series(past[:, past.shape[1] // 2 :] - level, leads, 3 * day_steps)
@@ -60,6 +63,7 @@ def fit_regressions(history: History, leads: Indexes) -> Regressions:
         quantiles,
         anomalies,
         scaled_baseline,
+        compute_mean(scaled_baseline[:, week] - np.sinh(baseline[:, week]))[:, None],
         anomaly_model,
         level_model,
         profile,
@@ -96,7 +100,7 @@ def list_simple_experts(
     yesterday: Floats,
     model_loads: Floats,
 ) -> list[Floats]:
-    """Return compressed loads that broadcast to [row, lead]. The last two estimate the mean."""
+    """Return compressed loads that broadcast to [row, lead]. The last three estimate the mean."""
     newest, spans = history.newest, history.spans
     previous, earlier = (fill_missing(history.past_loads[:, -age, None], newest) for age in (2, 3))
     return [
@@ -112,6 +116,7 @@ def list_simple_experts(
         regressions.anomaly_forecasts,
         regressions.level_forecasts,
         fill_missing(model_loads, regressions.anomaly_forecasts),
+        np.arcsinh(np.sinh(regressions.anomaly_forecasts) + regressions.peak_loads),
         *_forecast_means(history, leads, regressions.scaled_baseline),
     ]
 

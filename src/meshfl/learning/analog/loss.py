@@ -17,10 +17,10 @@ from meshfl.learning.codec import Parameters
 # For the median, the lower and the upper quantile.
 _QUANTILE_LEVELS = np.array([0.5, 0.1, 0.9], np.float32)
 _QUANTILE_WEIGHTS = np.array([2, 1, 1], np.float32)
-# In error units. Errors beyond its knee bias an output, so without an injected event, the
-# mean's knee lies beyond nearly all peaks of a load.
-_PINBALL_KNEE, _MEAN_KNEE, _EVENT_MEAN_KNEE = np.array([6, 60, 8], np.float32)
-_MEAN_WEIGHT = 0.15
+# In error units. Errors beyond its knee bias an output, so the mean's unit and knee both grow
+# with the load's peaks.
+_PINBALL_KNEE, _MEAN_KNEE = 6, 8
+_MEAN_WEIGHT = 0.6
 
 
 def compute_losses(parameters: Parameters, examples: Examples) -> Floats:
@@ -57,10 +57,11 @@ def _score_forecasts(forecasts: Floats, examples: Examples) -> tuple[Floats, Flo
     pinball = np.minimum(pinball, _PINBALL_KNEE) + _PINBALL_KNEE * np.log(excess)
     slopes[..., MEDIAN:] = _QUANTILE_WEIGHTS * signs / excess
 
-    knees = np.where(examples.has_events, _EVENT_MEAN_KNEE, _MEAN_KNEE)[:, None]
-    clipped = errors[..., MEAN].clip(-knees, knees)
-    excess = np.maximum(np.abs(errors[..., MEAN]) / knees, 1)
+    factors = examples.peak_factors[:, None]
+    mean_errors, knees = errors[..., MEAN] / factors, _MEAN_KNEE * factors
+    clipped = mean_errors.clip(-knees, knees)
+    excess = np.maximum(np.abs(mean_errors) / knees, 1)
     squares = clipped**2 * (0.5 + np.log(excess))
-    slopes[..., MEAN] = _MEAN_WEIGHT * clipped / excess
+    slopes[..., MEAN] = _MEAN_WEIGHT * clipped / (excess * factors)
     losses = np.vecdot(pinball, _QUANTILE_WEIGHTS) + _MEAN_WEIGHT * squares
     return losses.mean(1), slopes * (targets == targets) / (units * targets.shape[1])

@@ -34,7 +34,7 @@ _MAX_LOG_WIDTH = 3
 
 
 class Stabilizers(NamedTuple):
-    """Deviations from the exact gradient that make training converge. See the journal."""
+    """Deviations from the exact gradient; journal/analog-network.md gives their gains."""
 
     # An example's gradient is scaled down until its norm at the output layer is at most this.
     max_norm: float = 1.0

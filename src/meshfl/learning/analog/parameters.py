@@ -21,7 +21,7 @@ HEAD_COUNT = 6
 SPREAD_COUNT = HEAD_COUNT - 2
 EXPERT_COUNT = HEAD_COUNT + SIMPLE_EXPERT_COUNT
 # The mean combines the median with these experts, which average before the compression.
-MEAN_EXPERTS = [HEAD_COUNT - 2, HEAD_COUNT - 1, EXPERT_COUNT - 2, EXPERT_COUNT - 1]
+MEAN_EXPERTS = [HEAD_COUNT - 2, HEAD_COUNT - 1, *range(EXPERT_COUNT - 3, EXPERT_COUNT)]
 # The output layer gives an offset for each of the 4 outputs, then gates for the mean and median.
 MEAN_GATES = slice(4, 5 + len(MEAN_EXPERTS))
 MEDIAN_GATES = slice(MEAN_GATES.stop, MEAN_GATES.stop + EXPERT_COUNT)

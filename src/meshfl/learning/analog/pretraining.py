@@ -27,7 +27,7 @@ from meshfl.learning.model import flatten_parameters, unflatten_parameters
 from meshfl.learning.training import retain_heap
 
 _WORKER_BATCH_SIZE = 48
-# A worker holds this many groups (5 MB each), and uses each example _EPOCH_COUNT times.
+# A worker holds this many groups (6 MB each), and uses each example _EPOCH_COUNT times.
 _POOL_GROUP_COUNT, _EPOCH_COUNT = 100, 6
 _LEARNING_RATE = 0.005
 _WARMUP_STEPS = 20
@@ -93,7 +93,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("output", type=Path)
-    parser.add_argument("--steps", type=int, default=54_000)
+    parser.add_argument("--steps", type=int, default=40_000)
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()

@@ -106,12 +106,17 @@ def _generate_single_loads(region: Region, count: int) -> Values:
     return np.array([sites.generate_single_load(region) for _ in range(count)])
 
 
+def _generate_intermittent_loads(region: Region, count: int) -> Values:
+    return np.array([sites.generate_intermittent_load(region) for _ in range(count)])
+
+
 _FAMILY_SHARES: dict[Callable[[Region, int], Values], float] = {
-    _generate_households: 0.25,
+    _generate_households: 0.24,
     _sum_households: 0.12,
-    _generate_buildings: 0.18,
+    _generate_buildings: 0.17,
     _sum_buildings: 0.08,
-    _generate_substations: 0.11,
-    _generate_patterns: 0.18,
-    _generate_single_loads: 0.08,
+    _generate_substations: 0.1,
+    _generate_patterns: 0.17,
+    _generate_single_loads: 0.07,
+    _generate_intermittent_loads: 0.05,
 }

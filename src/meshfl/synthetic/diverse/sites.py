@@ -143,6 +143,23 @@ def add_noise(region: Region, pattern: Values) -> Values:
     )
 
 
+def generate_intermittent_load(region: Region) -> Values:
+    """Return a load that is idle most of the time, and whose next run cannot be foreseen."""
+    if region.draw_flag(0.35):
+        loads = sum(generate_charger(region) for _ in range(region.random.integers(1, 4))) / 10
+    else:
+        random, hours = region.random, region.draw_size(0.1, 3)
+        count = random.poisson(24 * region.day_count / hours * region.draw_size(0.02, 0.4))
+        starts = random.uniform(0, 24 * region.day_count, count)
+        powers = random.lognormal(0, random.random(), count)
+        loads = region.integrate_pulses(starts, hours * random.lognormal(0, 0.5, count), powers)
+    if region.draw_flag(0.5):
+        loads += region.draw_size(0.005, 0.2) * np.exp(
+            0.3 * region.random.random() * region.draw_noise(1)
+        )
+    return np.asarray(loads)
+
+
 def generate_single_load(region: Region) -> Values:
     """Return a meter of one timer, charger, machine or generator, or one without a daily cycle."""
     random, choice = region.random, region.random.random()

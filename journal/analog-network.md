@@ -1,0 +1,104 @@
+# A learned network instead of screening rules
+
+**Problem.** Release 0.4.0 screened readings by hand-written rules, and each new rule broke another case. After a load transfer, a
+new load or a sensor fault, 16% of episodes had over 3 times an oracle's error at 4 leads, and 25% a day ahead. A prototype network
+that weights earlier moments of the device's own history cut that to 3% and 6%. But it was trained on real meters with PyTorch. Its
+mean was 9 to 14% too low on households, it scored 1.61 in outages and 4.52 after sign reversals, and it failed on two-day horizons
+and daily steps.
+
+**Method.** Pairs of figures are 4 leads / a day. Errors are ratios to 0.4.0 on `benchmarks/forecasting`, as the mean of five fleets:
+households, buildings, sums of each, and substations. The network has the `linear` model as an expert and no cluster training.
+All choices were made on half of the meters, and no parameter was fitted to any real meter. Each row is one run. Unless noted, a run
+has 3,000 or 4,000 steps of 144 examples, and scores a day at 8 sampled leads. **Two seeds of such a run differ by up to 0.005 in
+the mean MAE, 0.02 on households, 1.5 points in bad episodes and 5 points in the households' bias**, so smaller differences mean nothing.
+"Bad" is the share of episodes of trained kinds with over 3 times the oracle's error.
+
+## Design
+
+- Loads are compressed as asinh(load / scale). The scale is the median nonzero magnitude, which one spike among a sensor's first
+  readings cannot move. It is negative for a device that only exports.
+- There are 48 analogs: the same time on 28 days, and the 20 nearest neighbors of the last 12 steps. What followed each one is offered
+  in 9 forms: unchanged, with 5 shifts and with 3 factors. A factor is a median of signed ratios, so it also covers outages and sign reversals.
+- Six attention heads average those. A perceptron mixes the heads with 16 experts that have no parameters, such as the newest load,
+  two autoregressions and the cluster's model. So every output stays near something that the device has shown.
+- A row's result is bit for bit independent of its batch, because no matrix product spans two rows. Two leaks showed in tests. In the
+  repeated hour of a clock change, a later gap replaced an earlier reading. And at one lead, indexing with a list gave a memory
+  layout, and so a BLAS kernel, that depended on the row count.
+- A new output, such as a peak quantile, is one more column of the output layer. A new input, such as weather, is one more lead or
+  pair feature. Either needs a new pretraining run.
+
+## Training converged only with three changes
+
+| Change, each added to the previous | MAE | Households | Bad |
+|---|---|---|---|
+| Muon at a rate of 0.01 | 1.012 / 0.996 | 1.012 / 1.016 | 2.6% / 8.6% |
+| Each example's gradient clipped to norm 1 at the output layer | 0.997 / 0.990 | 0.969 / 1.002 | 2.4% / 7.3% |
+| A shift by time of day as a form, and the best analogs' errors as features | 0.997 / 0.986 | 0.969 / 0.993 | 2.6% / 7.3% |
+| A fading penalty of 0.03 on closed gates | 0.992 / 0.981 | 0.974 / 0.997 | 3.4% / 8.4% |
+| GELU instead of a rectifier in the dense layers | 0.991 / 0.980 | 0.969 / 0.992 | 3.7% / 7.6% |
+| The newest days of the target's type as inputs; more young events and new schedules | 0.992 / 0.978 | 0.973 / 0.995 | 2.4% / 6.1% |
+
+A rate of 0.025 was far worse than 0.01 (1.043 / 1.019), which was suspicious. The softmax gates had collapsed: the first head had 67 to
+92% of the weight, and 11 of 19 experts and 3 of 9 forms had none. An expert that passes one huge fault on is closed early, and then
+gets no gradient. With the penalty, the largest share is 22%. On generated data, the penalty lowered the median's loss from 0.547 to 0.536,
+and GELU to 0.528.
+
+| Rejected option | MAE | Compared with |
+|---|---|---|
+| Rates of 0.002 and 0.004 | 1.003 / 0.990, 1.004 / 0.990 | 0.997 / 0.990 |
+| Momentum 0.85 at a rate of 0.004 | 1.001 / 0.991, and 3.5% more loss | 1.004 / 0.990 |
+| Momentum 0.98 | 0.999 / 0.988 | 0.997 / 0.986 |
+| SOAP at its best rate, which needs eigendecompositions | 0.991 / 0.985 | 0.991 / 0.980 |
+| Gate penalties of 0.003 and 0.2 | 1.000 / 0.989, 0.998 / 0.985 | 0.992 / 0.981 |
+| A leaky rectifier | 0.993 / 0.982 | 0.991 / 0.980 |
+| Clipping by lead; or by the median's gradient alone, which should not bias the quantiles | 0.989 / 0.980; 0.992 / 0.981 | 0.992 / 0.978 |
+| 40 channels for analogs and pairs, at 20% more training time | 0.994 / 0.988 | 1.004 / 0.990; 28 pair channels were kept |
+| Gains on the analogs' keys that depend on the lead | 0.992 / 0.974 | 0.988 / 0.982 |
+| Pinball knees of 2.5 and 20 instead of 6 | 0.988 / 0.978 with 3.0% / 7.4% bad; 0.995 / 0.980 | 0.989 / 0.980; 0.992 / 0.982 |
+
+Weights of 0.35, 0.7 and 1.4 for the two bounds gave a coverage of 77.4%, 78.5% and 79.4% at equal MAE; 1 was kept.
+Measuring the experts' differences in the first head's spread, instead of the device's unit, lowered the loss by 0.3%.
+
+## The mean
+
+This took the most attempts, and is only partly solved. The test range of the households holds a cold spell, in which 0.4.0 is itself
+3.1% / 6.6% too low, with meters weighted equally. The table gives the further bias in points.
+
+| Design | Bias beyond 0.4.0 |
+|---|---|
+| Squared error with weight 0.03, and two heads that average before the compression | -7.1 / -8.9 |
+| With the three changes above, two seeds | -3.6 / -3.6; -5.0 / -5.1 |
+| Two experts from the mean profile of uncompressed loads, two seeds | -8.5 / -6.9; -2.7 / -3.1 |
+| Weight 0.15, and a knee of 100 error units for peaks but 10 for overestimates | -2.6 / -0.4 |
+| The same without the mean's own offset; without its gradient into the median; with its gradient exempt from clipping | -1.3 / -1.0; -2.9 / -0.4; -2.7 / -0.6 |
+| Weight 0.12, but 0.015 after a lasting change, two seeds | -6.0 / -6.2; -4.7 / -4.7 |
+| A knee of 60 without an event and of 8 with one | -5.9 / -5.1 |
+| That, mixed before the compression; or with a lasting penalty on the mean's gates | -4.0 / -3.2; -1.8 / -1.1 |
+| Weight 0.6, with a unit and a knee that grow with the load's peaks | -3.0 / -2.6 |
+| That, with an expert that adds the pooled energy of rare peaks (kept) | -4.1 / -2.2 |
+
+The bias lies where the median is lowest: there the mean was 59 to 76% of the load, against 87% in 0.4.0. The asymmetric knee looked best
+in short runs, but after 16,000 steps its total was still 5.5% / 8.7% too low, and placeholders recurred more often (score 1.71 a day
+ahead, against 1.53 with symmetric knees). On random bursts that run 20% of the time, the mean was 41 to 72% of the load under 16 variants of
+the loss and the gates. The pooled expert raised that to 65 to 82%. For bursts of 50 times the base load that run 4% of the time, it
+stayed near 40% in short runs.
+
+Two wrong guesses cost a round each. A probe on noisy loads showed a mean 10% too high, which was blamed on the many injected steps.
+It only forecast from midnight, where shrinking a noisy profile toward the daily mean is correct. And clipping was blamed for the bias on
+bursts, but releasing it changed nothing.
+
+## Training data
+
+`synthetic/diverse` generates households from appliances, buildings, plants, solar and wind, clean patterns, intermittent loads and sums.
+Its heat pumps were modeled after looking at plots of the tuning meters. Ramps, meter swaps and clock shifts are never injected,
+though generated loads drift with the weather, and single runs of a timer start early. The expert is a real `linear` model, trained
+on each group, in 70% of the examples; in 6% of those it is moved toward the truth, and in 10% it is corrupted.
+
+- The first two readings of a step were often taken for two lone faults, because two injected faults could be adjacent. Sign reversals
+  fell from about 1.8 to 1.2 once they no longer could, together with more young events.
+- A timer's one step, or yesterday's fault, is the target of 1 lead in 96. One of each example's 6 leads is therefore drawn where recent
+  days were unusual. Failures of the tests for one-step timers and for recurring faults fell from 12 to 1, together with the next change and symmetric knees.
+- An error code that recurs on every day conflicts with a timer of one step: training on both lost the timers. It now recurs on 2 or 3 days.
+- More wind, with changing volatility, raised the substations' day-ahead coverage from 63% to 75%, together with longer training.
+- Events in 45% of the examples gave 0.984 / 0.976 with 1.6% / 4.3% bad. In 33%, with a rate of 0.005, they gave 0.979 / 0.972 with
+  2.3% / 5.6% (12,000 steps of 192 examples, all leads). The shipped run uses 40% and that rate.
