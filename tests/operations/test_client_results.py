@@ -238,7 +238,7 @@ def test_forecasts_are_written_as_text_and_without_pyarrow(nodes, tmp_path, monk
 
 def test_fleet_files_hold_no_formula_and_keep_their_identifiers(tmp_path):
     links = np.array([[0, 1], [1, 2], [2, 3]])
-    write_topology(tmp_path, FORMULAS, None, links, None)
+    write_topology(tmp_path, FORMULAS, None, links)
     rows = read_rows(tmp_path / "devices.csv") + read_rows(tmp_path / "links.csv")
     assert {cell[0] for row in rows for cell in row.values()} == {"\t"}
     assert read_devices(tmp_path / "devices.csv")[0] == FORMULAS

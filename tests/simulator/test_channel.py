@@ -16,9 +16,9 @@ from meshfl.simulator.simulation import Simulation
 IMPERFECT = LINK_PROFILES["wisun-150-imperfect"]
 
 
-def write_links(directory, rows):
+def write_links(directory, rows, header="source,target,loss"):
     (directory / "devices.csv").write_text("device_id\na\nb\nc\nd\n")
-    (directory / "links.csv").write_text("\n".join(["source,target,loss", *rows, ""]))
+    (directory / "links.csv").write_text("\n".join([header, *rows, ""]))
     return open_fleet(directory)
 
 
@@ -45,7 +45,7 @@ def test_an_outage_takes_both_directions_for_whole_minutes():
 def test_the_losses_of_links_csv_apply_to_both_directions_and_to_successors(tmp_path):
     fleet = write_links(tmp_path, ["a,b,0.1", "b,a,0.3", "c,b,1", "c,d,", "d,d,1"])
     placement, radio = plan_placement(fleet, range(2)), LINK_PROFILES["wisun-150"].radio
-    qualities = draw_link_qualities(fleet, placement, radio, 0, fleet.link_losses)
+    qualities = draw_link_qualities(fleet, placement, radio, 0, fleet.link_survey)
     channel = Channel(placement, qualities, 0)
     a, b, c, d = map(placement.device_ids.index, "abcd")
     channel.add_successor(4, a)
@@ -55,10 +55,25 @@ def test_the_losses_of_links_csv_apply_to_both_directions_and_to_successors(tmp_
     assert 0 < channel.get_loss(a, b, 0.1) < 0.3
 
 
+def test_the_availability_of_links_csv_replaces_the_drawn_outages(tmp_path):
+    fleet = write_links(tmp_path, ["a,b,0.6", "c,b,1", "c,d,"], "source,target,availability")
+    placement, radio = plan_placement(fleet, range(2)), LINK_PROFILES["wisun-150-flapping"].radio
+    channel = Channel(
+        placement, draw_link_qualities(fleet, placement, radio, 0, fleet.link_survey), 0
+    )
+    a, b, c, d = map(placement.device_ids.index, "abcd")
+    losses = []
+    for time in range(0, 120_000, 60):
+        channel.time = time
+        losses.append([channel.get_loss(*link, 1.0) for link in ((a, b), (b, a), (b, c), (c, d))])
+    assert np.mean(losses, axis=0) == pytest.approx([0.4, 0.4, 0, 0.1], abs=0.03)
+
+
 def test_written_links_keep_their_losses(tmp_path):
     fleet = write_links(tmp_path, ["a,b,0.25", "b,c,"])
-    write_topology(tmp_path, fleet.device_ids, None, fleet.links, fleet.link_losses)
-    np.testing.assert_equal(read_links(tmp_path / "links.csv", list("abcd")).losses, [0.25, np.nan])
+    write_topology(tmp_path, fleet.device_ids, None, fleet.links, fleet.link_survey)
+    survey = read_links(tmp_path / "links.csv", list("abcd")).survey
+    np.testing.assert_equal(survey.loss, [0.25, np.nan])
 
 
 @pytest.mark.parametrize("loss", ["5", "-0.1", "5%", "high", "inf"])

@@ -12,9 +12,11 @@ from numpy.typing import NDArray
 
 from meshfl.admin.cluster_uplinks import plan_cluster_uplinks
 from meshfl.admin.node_tree import Graph, label_components, restrict_to_node_tree
+from meshfl.admin.reliable_links import select_reliable_links
 from meshfl.admin.uplinks import NO_UPLINK, plan_uplinks
 from meshfl.errors import InputError
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
+from meshfl.readings.link_survey import NO_SURVEY, LinkSurvey
 
 Integers = NDArray[np.integer[Any]]
 Coordinates = NDArray[np.floating[Any]]
@@ -100,12 +102,14 @@ def plan_placement(
     *,
     has_cluster_trees: bool = False,
     has_stream_links: bool = False,
+    link_survey: LinkSurvey = NO_SURVEY,
     on_regions: RegionListener | None = None,
 ) -> Placement:
     """Divide the mesh into one compact region of equal size per entry of `failure_domains`.
 
     With one device per node, the nodes are the sensors themselves, so node i hosts row i.
     With `has_stream_links`, the uplinks minimize the hops between nodes before those inside them.
+    `link_survey` follows `fleet.links`, and affects only the election ranks and the uplinks.
     `on_regions` is called before the tree is planned, which takes most of the time.
     """
     device_count, node_count = len(fleet.device_ids), len(failure_domains)
@@ -129,7 +133,11 @@ def plan_placement(
     node_ranges = [regions[region] for region in np.argsort(region_nodes)]
     if on_regions:
         on_regions(device_ids, node_ranges)
-    graph = _build_graph(np.argsort(rows).astype(np.int32)[links], device_count)
+    indexes = np.argsort(rows).astype(np.int32)
+    graph = mesh_graph = _build_graph(indexes[links], device_count)
+    if not link_survey.is_empty:
+        reliable_links = select_reliable_links(links, link_survey, device_count)
+        graph = _build_graph(indexes[reliable_links], device_count)
     device_nodes = np.repeat(region_nodes, np.diff(boundaries))
     election_ranks = _rank_candidates(graph, np.take(failure_domains, device_nodes))
     center = int(election_ranks.argmin())
@@ -148,8 +156,8 @@ def plan_placement(
         node_ranges=node_ranges,
         failure_domains=tuple(failure_domains),
         election_ranks=election_ranks,
-        neighbor_offsets=graph.indptr,
-        neighbor_indexes=graph.indices,
+        neighbor_offsets=mesh_graph.indptr,
+        neighbor_indexes=mesh_graph.indices,
         uplinks=uplinks,
         cluster_uplinks=cluster_uplinks,
     )

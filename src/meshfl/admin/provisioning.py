@@ -33,6 +33,7 @@ from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, Trans
 from meshfl.protocol.records import build_epoch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.forked_workers import map_in_forks
+from meshfl.readings.link_survey import LinkSurvey
 from meshfl.storage.data_directory import Identity, format_directory
 from meshfl.storage.files import (
     PRIVATE_DIRECTORY_MODE,
@@ -52,6 +53,9 @@ INCOMPLETE_MARKER_FILE = "provisioning-incomplete"
 class FleetTopology(Topology, Protocol):
     @property
     def path(self) -> Path: ...
+
+    @property
+    def link_survey(self) -> LinkSurvey: ...
 
 
 def provision_fleet(
@@ -84,6 +88,7 @@ def provision_fleet(
         domains,
         has_cluster_trees=settings.has_cluster_trees,
         has_stream_links=transport == TransportName.STREAM,
+        link_survey=fleet.link_survey,
         on_regions=on_regions,
     )
     with _create_state_atomically(state_directory):

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.coarse_readings import repeat_readings
+from meshfl.readings.link_survey import LinkSurvey
 from meshfl.readings.series import SeriesBatch
 from meshfl.readings.sources import (
     ReadingSource,
@@ -53,8 +54,8 @@ class Fleet:
         return self._link_table[0]
 
     @property
-    def link_losses(self) -> NDArray[np.float64] | None:
-        """The `loss` of each of `links`, or NaN; None if links.csv has no such column."""
+    def link_survey(self) -> LinkSurvey:
+        """The `loss` and `availability` of each of `links`."""
         return self._link_table[1]
 
     @property
@@ -112,7 +113,7 @@ class Fleet:
         return read_devices(self.path / "devices.csv")
 
     @cached_property
-    def _link_table(self) -> tuple[NDArray[np.int64], NDArray[np.float64] | None]:
+    def _link_table(self) -> tuple[NDArray[np.int64], LinkSurvey]:
         from meshfl.readings.topology import read_links
 
         return read_links(self.path / "links.csv", self.device_ids)

@@ -14,8 +14,10 @@ import pyarrow.compute as compute
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.cells import encode_text, parse_numbers, parse_text
+from meshfl.readings.cells import encode_text, parse_numbers, parse_text, parse_valid_numbers
+from meshfl.readings.file_errors import ContentError
 from meshfl.readings.identifiers import normalize_identifier, resolve_identifiers
+from meshfl.readings.link_survey import NO_SURVEY, LinkSurvey
 from meshfl.readings.tables import PARSER_THREAD_COUNT, TableFile, open_named_columns, write_csv
 
 _SUMMARY_LABEL = re.compile(
@@ -72,14 +74,13 @@ def read_devices(
 class LinkTable(NamedTuple):
     # Each undirected link once, as a pair of ascending rows.
     links: NDArray[np.int64]
-    # None without a `loss` column, and NaN for its empty cells.
-    losses: NDArray[np.float64] | None
+    survey: LinkSurvey
 
 
 def read_links(
     path: Path, device_ids: Sequence[str], parse_ids: ColumnParser = parse_text
 ) -> LinkTable:
-    """Self-links are dropped. A link that is listed twice has the higher of its losses."""
+    """Self-links are dropped. A link that is listed twice has the worse of its survey values."""
     table, columns = open_named_columns(path, "source", "target")
     endpoints = table.read_chunked_columns(columns)
     sources, targets = rows = _find_rows(endpoints, device_ids, parse_ids)
@@ -106,11 +107,16 @@ def read_links(
     if not (keys[1:] > keys[:-1]).all():
         keys = np.sort(keys)
         keys = keys[np.append(True, keys[1:] != keys[:-1])]
-    losses = None
-    if (loss_column := table.find_column("loss")) is not None:
-        losses, listed_losses = np.full(len(keys), np.nan), _read_losses(table, loss_column)
-        np.fmax.at(losses, keys.searchsorted(listed_keys), listed_losses[lower != upper])
-    return LinkTable(keys.view("<i4").reshape(-1, 2)[:, ::-1].astype(np.int64), losses)
+    is_link, survey = lower != upper, {}
+    for name, select_worse in (("loss", np.fmax), ("availability", np.fmin)):
+        if (column_index := table.find_column(name)) is not None:
+            values = _read_fractions(table, column_index, columns, upper >= 0)[is_link]
+            if keys is not listed_keys:
+                order = np.argsort(listed_keys)
+                values = select_worse.reduceat(values[order], listed_keys[order].searchsorted(keys))
+            survey[name] = values
+    links = keys.view("<i4").reshape(-1, 2)[:, ::-1].astype(np.int64)
+    return LinkTable(links, LinkSurvey(**survey))
 
 
 def _find_rows(
@@ -137,15 +143,30 @@ def _find_rows(
     return rows
 
 
-def _read_losses(table: TableFile, column_index: int) -> NDArray[np.float64]:
-    [column] = table.read_columns([column_index])
-    losses = parse_numbers(table, column)
-    if len(invalid_rows := np.flatnonzero((losses < 0) | (losses > 1))):
-        raise table.build_value_error(
-            parse_text(column)[invalid_rows[0]].as_py(),
-            "is not a loss between 0 and 1; write 5% as 0.05, or rename the column `loss`",
+def _read_fractions(
+    table: TableFile, column_index: int, key_columns: list[int], has_key: NDArray[np.bool_]
+) -> NDArray[np.float64]:
+    """Return a column of values from 0 to 1. `has_key` marks rows with text in `key_columns`."""
+    name = table.names[column_index]
+    if "%" in name:
+        # A spreadsheet stores a cell that shows 0.5% as 0.005 or as 0.5.
+        raise InputError(
+            f"{table.display_name}: the column {name!r} is ambiguous; "
+            "write 5% as 0.05, and remove the % from its name"
         )
-    return losses
+    [column] = table.read_columns([column_index])
+    values, is_invalid = parse_valid_numbers(table, column)
+    if len(rows := np.flatnonzero((is_invalid | (values < 0) | (values > 1)) & has_key)):
+        location = f"row {rows[0] + 1}"
+        if table.delimiter is not None:
+            # A search for the value could find a numeric device identifier first.
+            location = f"line {table.list_line_numbers(key_columns)[has_key[: rows[0]].sum()]}"
+        raise ContentError(
+            f"{table.display_name}, {location}",
+            repr(parse_text(column)[rows[0]].as_py()[:80]),
+            f"is not a number from 0 to 1; write 5% as 0.05, or rename the column {name!r}",
+        )
+    return values
 
 
 def read_labels(
@@ -183,12 +204,13 @@ def write_topology(
     device_ids: Sequence[str],
     positions: NDArray[np.float64] | None,
     links: NDArray[np.int64],
-    losses: NDArray[np.float64] | None = None,
+    survey: LinkSurvey = NO_SURVEY,
 ) -> None:
     identifiers = pa.array(device_ids, pa.string())
     axes = {} if positions is None else {"x": positions[:, 0], "y": positions[:, 1]}
     write_csv(directory / "devices.csv", {"device_id": identifiers, **axes})
     columns = {"source": identifiers.take(links[:, 0]), "target": identifiers.take(links[:, 1])}
-    if losses is not None:
-        columns["loss"] = pa.array(losses, mask=np.isnan(losses))
+    for name, values in survey._asdict().items():
+        if values is not None:
+            columns[name] = pa.array(values, mask=np.isnan(values))
     write_csv(directory / "links.csv", columns)

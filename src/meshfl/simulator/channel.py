@@ -1,4 +1,4 @@
-"""The true quality of each planned radio link. Neither the plan nor any device knows it."""
+"""The true quality of each planned radio link. No device knows it."""
 
 from dataclasses import dataclass
 from typing import Any
@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from meshfl.admin.placement import Coordinates, Integers, Placement, Topology
 from meshfl.protocol.draws import draw_integer
+from meshfl.readings.link_survey import NO_SURVEY, LinkSurvey
 from meshfl.simulator.profiles import RadioProfile
 
 Floats = NDArray[np.floating[Any]]
@@ -52,18 +53,25 @@ def list_directed_links(placement: Placement) -> tuple[Integers, Integers]:
     return np.arange(len(degrees)).repeat(degrees), placement.neighbor_indexes.astype(np.int64)
 
 
+def find_directed_links(placement: Placement, links: Integers) -> Integers:
+    """Return [direction, link]: the indexes in `neighbor_indexes` of `links`, which pair rows."""
+    sources, targets = list_directed_links(placement)
+    device_count, ends = len(placement.device_ids), np.argsort(placement.rows)[links].T
+    return (sources * device_count + targets).searchsorted(ends * device_count + ends[::-1])
+
+
 def draw_link_qualities(
     topology: Topology,
     placement: Placement,
     radio: RadioProfile | None,
     seed: int,
-    given_losses: Floats | None = None,
+    survey: LinkSurvey = NO_SURVEY,
 ) -> LinkQualities | None:
     """Return None if all links are equal.
 
-    `given_losses` follows `topology.links`. Each entry but NaN replaces the drawn loss.
+    `survey` follows `topology.links`. Each value but NaN replaces the drawn one.
     """
-    if radio is None or not (radio.shadowing_db or radio.outage_share or given_losses is not None):
+    if radio is None or not (radio.shadowing_db or radio.outage_share or not survey.is_empty):
         return None
     random = np.random.default_rng([seed % 2**64, 1])
     sources, targets = list_directed_links(placement)
@@ -91,11 +99,14 @@ def draw_link_qualities(
         is_flapping[backbone] = False
         # Each attempt has independent Rayleigh fading.
         losses = (1 - np.exp(-(10 ** (-margins / 10)))) ** MAC_ATTEMPT_COUNT
-    if given_losses is not None:
-        is_given = ~np.isnan(given_losses)
-        given_links = find_links(*np.argsort(placement.rows)[topology.links[is_given]].T)
-        losses[given_links] = losses[reverse_links[given_links]] = given_losses[is_given]
-    return LinkQualities(losses, is_flapping * np.float32(radio.outage_share))
+    outage_shares = is_flapping * np.float32(radio.outage_share)
+    given_outage_shares = None if survey.availability is None else 1 - survey.availability
+    for values, given_values in ((losses, survey.loss), (outage_shares, given_outage_shares)):
+        if given_values is not None:
+            is_given = ~np.isnan(given_values)
+            given_links = find_directed_links(placement, topology.links[is_given])
+            values[given_links] = given_values[is_given]
+    return LinkQualities(losses, outage_shares)
 
 
 def _measure_lengths(

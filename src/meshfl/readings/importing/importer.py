@@ -21,6 +21,7 @@ from meshfl.readings.importing.quality import ImportSummary, summarize_import
 from meshfl.readings.importing.records import RawReadings
 from meshfl.readings.importing.remarks import RemarkChecker
 from meshfl.readings.importing.table_reader import TableReader
+from meshfl.readings.link_survey import NO_SURVEY
 from meshfl.readings.sources import write_metadata
 from meshfl.readings.tables import MissingHeaderError, write_csv
 from meshfl.readings.time_zones import infer_zone
@@ -166,7 +167,7 @@ def _write_mesh(
         if extra_count := len(device_ids) - len(meter_ids):
             readings.add_note(f"{extra_count} of the listed devices have no readings.")
     if options.links_path:
-        links, losses = read_links(options.links_path, device_ids, parse_normalized_identifiers)
+        links, survey = read_links(options.links_path, device_ids, parse_normalized_identifiers)
         if (part_count := label_components(len(device_ids), links).max() + 1) > 1:
             readings.add_note(
                 f"The given mesh has {part_count} disconnected parts; training starts only in a "
@@ -177,12 +178,12 @@ def _write_mesh(
         if positions is None:
             random = np.random.default_rng(options.seed)
             positions = random.permutation(generate_mesh(len(device_ids), "square", random)[0])
-        links, losses = build_mesh(positions), None
+        links, survey = build_mesh(positions), NO_SURVEY
         readings.add_note(
             f"No mesh was given (--links), so a mesh of {len(links):,} links was synthesized "
             f"from {basis} positions."
         )
-    write_topology(directory, device_ids, positions, links, losses)
+    write_topology(directory, device_ids, positions, links, survey)
     if options.labels_path:
         labels = read_labels(
             options.labels_path, device_ids, parse_ids=parse_normalized_identifiers
