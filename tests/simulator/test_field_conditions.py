@@ -2,10 +2,13 @@
 
 from functools import cache
 
+import numpy as np
 import pytest
 
 from benchmarks.radio_field.cases import Case
-from benchmarks.radio_field.run import run_case
+from benchmarks.radio_field.meshes import create_fleet
+from benchmarks.radio_field.run import create_simulation, run_case
+from meshfl.simulator.channel import list_directed_links
 
 CASES = [
     Case("regional", 120, 1, ("boot", "churn", "signed"), intervals=6),
@@ -23,6 +26,18 @@ def test_the_promises_hold_on_imperfect_links(case):
     assert result["saved_share"] >= 0.95
     assert result["served_share"] >= 0.99
     assert result["time_to_model_seconds"] <= 600
+
+
+def test_a_finite_survey_avoids_most_poor_links_and_leaves_their_qualities(tmp_path):
+    fleet, plans, poor_shares = create_fleet(Case(devices=200), tmp_path), [], []
+    for conditions in ((), ("surveyed",)):
+        with create_simulation(Case(devices=200, conditions=conditions), fleet) as simulation:
+            plans.append(plan := simulation.plan)
+        sources, targets = list_directed_links(plan.placement)
+        is_poor = (plan.link_qualities.losses > 0.1) | (plan.link_qualities.outage_shares > 0)
+        poor_shares.append(is_poor[plan.placement.uplinks[sources, 0] == targets].mean())
+    np.testing.assert_equal(*(vars(plan.link_qualities) for plan in plans))
+    assert poor_shares[0] > 0.2 and poor_shares[1] < 0.02
 
 
 OVER_BUDGET = pytest.mark.xfail(strict=True, reason="see journal/neighbor-contact.md")
