@@ -102,3 +102,47 @@ on each group, in 70% of the examples; in 6% of those it is moved toward the tru
 - More wind, with changing volatility, raised the substations' day-ahead coverage from 63% to 75%, together with longer training.
 - Events in 45% of the examples gave 0.984 / 0.976 with 1.6% / 4.3% bad. In 33%, with a rate of 0.005, they gave 0.979 / 0.972 with
   2.3% / 5.6% (12,000 steps of 192 examples, all leads). The shipped run uses 40% and that rate.
+
+## Result
+
+The shipped file has 11,760 parameters, from 40,000 steps of 384 examples. That took 20 minutes on 8 busy cores:
+
+```sh
+python -m meshfl.learning.analog.pretraining src/meshfl/learning/analog/pretrained.safetensors
+python -m meshfl.learning.adaptation.basis
+```
+
+Longer training helps after events, and hardly on clean loads, where the difference between generated and real meters dominates.
+The runs also differ in the changes above.
+
+| Steps of 384 examples, tuning meters | MAE | Bad | Households' total |
+|---|---|---|---|
+| 1,000 | 1.028 / 1.009 | 4.1% / 12.3% | -10.5% / -15.8% |
+| 6,000 | 0.985 / 0.974 | 1.9% / 4.1% | -6.7% / -8.7% |
+| 16,000 | 0.981 / 0.977 | 2.0% / 4.6% | -5.5% / -8.7% |
+| 40,000 (shipped) | 0.978 / 0.974 | 1.6% / 3.1% | -6.4% / -10.2% |
+
+The other half of the meters, with new seeds, was scored once, after the last choice. These figures are for the network and a bound
+of 1.8 times the extreme reading, without the rest of the serving path and without cluster training.
+
+| Measure | 0.4.0 | With `linear` | Without a model | Target |
+|---|---|---|---|---|
+| Bad, trained kinds | 11.7% / 17.8% | 1.7% / 4.0% | 2.1% / 4.1% | 3% / 5% |
+| Bad, untrained kinds | 5.0% / 16.3% | 2.3% / 9.0% | 2.3% / 9.3% | |
+| Worst mean score of any kind, 4 leads | At least 5.38 | 1.57 | 1.59 | 1.7 |
+| Worst episode of a trained kind | 317 / 3,416 | 22 / 36 | 24 / 37 | |
+| MAE, mean of the fleets | 1 | 0.973 / 0.987 | 0.979 / 0.991 | 0.96 / 0.98 after cluster training |
+| MAE, worst fleet (sums of households) | 1 | 1.003 / 1.025 | 1.015 / 1.040 | 1.01 |
+| Coverage | 78.5 to 83.6% | 77.0 to 81.8% | 76.1 to 82.0% | 77 to 83% |
+| Total of the households | -1.8% / -6.2% | -5.9% / -11.4% | -7.0% / -11.8% | 3% / 6% |
+| Total of their sums | -1.4% / -3.2% | -2.2% / -5.9% | -2.8% / -6.4% | 3% / 6% |
+
+**The households' mean misses its target, and is worse than in 0.4.0.** A day ahead, the mean of generated loads is 93% of the truth
+under exponential noise, 80% after one day at 1.4 times the load, 71% for frequent bursts and 40% for rare ones. The next design to try
+is a mean that no gate can close: the median plus the device's own average residual. Sums of households also miss, a day ahead.
+
+A forecast in a batch of 96 takes 0.7 ms at 4 leads and 2.5 ms for a day (best of 7 on a busy Xeon with AVX-512; medians are 0.7 to 0.9 and
+2.6 to 3.2 ms). The targets were 0.6 and 2.5 ms. A single forecast takes 3.3 ms, mostly in the overhead of NumPy calls.
+In an earlier profile, the analogs' features took 40% of the time at 4 leads, the autoregressions 25% and the network 7%.
+Chunks of 48 rows instead of 24 gained at most 5%, and chunks of 1,600 leads instead of 800 gained 5 to 12%, for twice the temporary memory.
+The network runs on blocks of 32 leads, so that one forecast of 192 leads needs 2.4 MB.
