@@ -1,7 +1,7 @@
 """Simulate churn and disk replacements, and count the messages and bytes of restoration.
 
 Disks are replaced one at a time, on the nodes of the newest witnesses. A copy is missing if a
-witness lacks a saved version at the moment at which its node becomes ready.
+replica lacks a saved version at the moment at which its node becomes ready.
 
 python benchmarks/restoration_cost.py --devices 20000 --nodes 100
 """
@@ -12,15 +12,13 @@ from collections import Counter
 from unittest.mock import patch
 
 from meshfl.archive.wire.messages import (
-    MAX_LISTED_COUNT,
-    MAX_VERSION,
     ArchiveMessage,
-    VersionQuery,
 )
 from meshfl.device.device import Device
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.history import Save
+from meshfl.protocol.locations import build_location
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
@@ -53,18 +51,15 @@ def replace_disk(simulation, node, saves):
         return [device for index, device in started.items() if host._devices.get(index) is device]
 
     def is_ready():
-        return all(d.replica.is_confirmed and not d.is_restoring() for d in list_running_devices())
+        is_confirmed = all(device.replica.is_confirmed for device in list_running_devices())
+        return is_confirmed and not host.is_restoring()
 
     assert simulation.run_until(is_ready, TIMEOUT_SECONDS)
-    query, missing_count = VersionQuery(0, None, 0, MAX_VERSION, MAX_LISTED_COUNT), 0
-    for device in list_running_devices():
-        device_id = host.specs[device.port.index].device_id
-        expected = {
-            (save.version, save.cluster_id) for save in saves if device_id in save.witnesses
-        }
-        held = host._storage.archive.query_versions(device_id, query).versions
-        missing_count += len(expected - {archived.key for archived in held})
-    return missing_count
+    location = build_location(int(simulation.plan.placement.failure_domains[node]), node)
+    cluster_ids, held = host.newest_epoch.replicated_ids.get(location, ()), host.archive.rounds
+    return sum(
+        s.round not in held.get(s.cluster_id, ()) for s in saves if s.cluster_id in cluster_ids
+    )
 
 
 def main():

@@ -59,10 +59,10 @@ BUGS = {
         "simulator/test_quorum_rules.py",
     ),
     "witness_before_fsync": Bug(
-        "device/tasks/certification.py",
-        "= self.replica.durable",
-        "= self.replica.core._submitted or self.replica.durable",
-        "simulator/test_quorum_rules.py",
+        "archive/node_archive.py",
+        "version in self._candidates and not is_unwritten",
+        "version in self._candidates",
+        "archive/test_holder_search.py",
     ),
     "frozen_model_from_minority": Bug(
         "rounds/candidates.py",

@@ -33,7 +33,7 @@ VARIANTS = {
     "immediate-pushes": {"rounds.models.MAX_DEFERRED_HEIGHT": -1},
     "short-roll-calls": {"clustering.table_updates.FIELD_ROLL_CALL_COUNT": 512},
     "no-commit-notices": {
-        "device.tasks.certification.CertificationTask.needs_commit_notice": lambda task: False
+        "device.wave_participant.WaveParticipant.spread_commit": lambda participant: None
     },
 }
 

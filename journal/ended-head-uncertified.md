@@ -22,3 +22,5 @@ while the only copy was on the stopped one, which allows its replacement. Withou
 
 **Tests.** `test_a_head_is_certified_before_a_new_horizon_ends_it` and `..._a_merge_ends_it` in `tests/rounds/test_head_coverage.py`.
 `test_a_round_counts_as_lost_once_each_voter_has_answered` is an expected failure.
+
+**End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

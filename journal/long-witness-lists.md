@@ -13,3 +13,5 @@ witnesses that still run.
 **Cost.** A list grows by up to 5 identifiers with each proposer that certifies the version again.
 
 **Test.** `test_disks_agree_on_many_witnesses_whatever_the_order_of_the_certifications` in `tests/host/test_group_commit.py`.
+
+**End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -17,3 +17,5 @@ the one that followed, the list includes named devices that have yet to fetch th
 certificate, because no connected device had its model. For an absent named witness, see [the ended head](unannounced-ended-head.md).
 
 **Test.** `tests/rounds/test_missed_announcements.py`.
+
+**End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -45,3 +45,5 @@ The filter no longer decides alone who asks; see `witness-digests.md`.
 
 **Left.** A witness that is destroyed for good is not replaced, so a version's copies only ever fall from 3.
 `witness-succession.md` ends that.
+
+**End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -16,3 +16,5 @@ absence bring a successor. The 3 holders may share a failure domain. In a fleet 
 
 **Tests.** `test_an_ended_head_is_listed_once_a_successor_replaces_its_absent_witness` in `tests/rounds/test_missed_announcements.py`, and
 `test_export_writes_an_unannounced_version_unless_it_is_a_head` in `tests/operations/test_client_results.py`.
+
+**End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -152,4 +152,4 @@ were selected. Distinct lists in the test's fleet, one run each:
 
 That slows the growth but does not end it, and it sends every candidate model to every member in each round. It was not kept.
 
-**Test.** `test_the_witness_index_stops_growing_under_churn` in `tests/rounds/test_index_growth.py` is an expected failure.
+**End.** [Recorded holders](recorded-holders.md) removed the digests and this index. `tests/rounds/test_index_growth.py` now passes.

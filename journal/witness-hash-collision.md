@@ -11,3 +11,5 @@
 **Cost.** A digest has about 28 bytes instead of 18 (computed).
 
 **Test.** `test_a_witness_does_not_answer_for_another_whose_identifier_has_the_same_crc32` in `tests/rounds/test_restoration.py`.
+
+**End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

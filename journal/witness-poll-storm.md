@@ -19,3 +19,5 @@ arrival, so it stays valid.
 **Cost.** None.
 
 **Test.** `tests/rounds/test_frequent_revocations.py`.
+
+**End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

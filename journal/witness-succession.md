@@ -29,3 +29,5 @@ former custodian had finished a poll that predated a revocation, and overwrote t
 time of a poll after a revocation.
 
 **Tests.** `tests/rounds/test_witness_succession.py`.
+
+**End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -2,23 +2,26 @@ import pytest
 from msgspec.structs import replace
 
 from meshfl.archive import layout
-from meshfl.archive.wire.messages import ArchivedVersion, RestoreRequest
-from meshfl.archive.wire.reports import SavedHeads
-from meshfl.archive.wire.witness_filter import may_contain
+from meshfl.archive.wire.messages import VersionQuery
 from meshfl.host.group_commit import RETRY_SECONDS, SNAPSHOT_INTERVAL, GroupCommit
 from meshfl.protocol.durable import DurableState
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_model
+from meshfl.protocol.records import (
+    Chain,
+    ChainReplica,
+    ClusterEntry,
+    Version,
+    build_epoch,
+    open_model,
+)
 from meshfl.simulator.store import MemoryStore
 
 
-def build_state(number):
+def build_state(number, holders="abc", replicas=()):
     model = open_model(b"model %d" % number)
     entry = ClusterEntry(Version("c1", number, number, model.hash), 3)
-    return DurableState(build_epoch(number, range(3), b"rule", (entry,)), models=frozenset({model}))
-
-
-def build_saved_state(witnesses):
-    return replace(build_state(1), saved=SavedHeads(((0, tuple(witnesses)),)))
+    chains = (Chain("c1", tuple(holders), replicas),)
+    epoch = build_epoch(number, range(3), b"rule", (entry,), chains=chains)
+    return DurableState(epoch, models=frozenset({model}))
 
 
 def open_storage():
@@ -47,67 +50,36 @@ def test_snapshots_bound_the_log_and_keep_every_version_and_state():
 
 
 @pytest.mark.parametrize("device_count", [1, 2])
-def test_only_a_node_with_several_devices_keeps_versions_that_it_does_not_witness(device_count):
+def test_only_a_node_with_several_devices_keeps_versions_as_neither_holder_nor_replica(
+    device_count,
+):
     store, count = MemoryStore(), 2 * SNAPSHOT_INTERVAL
     layout.format_store(store, range(device_count), build_epoch(0, range(3)))
     storage = GroupCommit(store)
     for number in range(1, count + 1):
-        state = build_state(number)
-        state = replace(
-            state,
-            models=state.models | {open_model(b"rejected %d" % number)},
-            witnessed_hashes=frozenset(model.hash for model in state.models if number == 7),
-        )
+        replicas = (ChainReplica(0),) if number == 9 else ()
+        state = build_state(number, "abc" if number == 7 else "xyz", replicas)
+        [model], rejected = state.models, open_model(b"rejected %d" % number)
+        base, head = build_state(number - 1).head, state.head.get_head("c1")
+        for stored in (model, rejected):
+            storage.archive.add_candidate(base, replace(head, model_hash=stored.hash), stored, "a")
+        state = replace(state, models=state.models | {rejected})
         storage.queue_state(0, state)
         write_queued_states(store, storage)
-    expected = [7] if device_count == 1 else list(range(1, count + 1))
+    expected = [7, 9] if device_count == 1 else list(range(1, count + 1))
     assert [stored.version.version for stored in layout.list_versions(store)] == expected
     models = {value for key, value in store.scan_prefix(b"host/") if b"/model/" in key}
     assert models == {b"rejected %d" % count, *(b"model %d" % n for n in [*expected, count])}
+    assert layout.list_candidates(store) == []
     assert GroupCommit(store).get_durable_state(0).models == state.models
 
 
 def test_a_replaced_state_still_archives_its_saved_version():
     store, storage = open_storage()
-    storage.queue_state(0, build_saved_state("abc"))
+    storage.queue_state(0, build_state(1))
     storage.queue_state(0, build_state(2))
     write_queued_states(store, storage)
-    assert [v.witnesses for v in layout.list_versions(store)] == [("a", "b", "c"), ()]
-
-
-@pytest.mark.parametrize("case", ["same_batch", "next_batch", "restart", "restored"])
-def test_the_witnesses_of_both_certifications_can_restore_a_version(case):
-    store, storage = open_storage()
-    storage.queue_state(0, build_saved_state("ace"))
-    if case != "same_batch":
-        write_queued_states(store, storage)
-    if case == "restart":
-        storage = GroupCommit(store)
-    if case == "restored":
-        version = layout.list_versions(store)[0].version
-        storage.archive.add_versions([ArchivedVersion(version, tuple("abe"), None, b"model 1")])
-    storage.queue_state(0, build_state(2) if case == "restored" else build_saved_state("abe"))
-    write_queued_states(store, storage)
-    for supplier in (storage.archive, GroupCommit(store).archive):
-        for device_id in "bce":
-            assert may_contain(supplier.build_witness_filter("a", 100), device_id)
-            [supplied] = supplier.read_versions(
-                "a", RestoreRequest(0, device_id, (0, ""), 9, 2)
-            ).versions
-            assert sorted(supplied.witnesses) == list("abce")
-
-
-def test_disks_agree_on_many_witnesses_whatever_the_order_of_the_certifications():
-    device_ids, digests = [f"d{index:02}" for index in range(60)], []
-    for starts in (range(0, 60, 3), range(57, -1, -3)):
-        store, storage = open_storage()
-        for start in starts:
-            storage.queue_state(0, build_saved_state(device_ids[start : start + 3]))
-            write_queued_states(store, storage)
-        [stored] = layout.list_versions(store)
-        assert list(stored.witnesses) == device_ids
-        digests.append(set(storage.archive.build_digests("d30", 100)))
-    assert digests[0] == digests[1]
+    assert [v.witnesses for v in layout.list_versions(store)] == [("a", "b", "c")] * 2
 
 
 def test_a_failed_write_is_not_durable_and_is_retried():
@@ -124,7 +96,7 @@ def test_a_failed_write_is_not_durable_and_is_retried():
 @pytest.mark.parametrize("replacement_time", ["before_write", "during_write", "after_failure"])
 def test_a_version_of_a_failed_write_is_stored_after_its_state_is_replaced(replacement_time):
     store, storage = open_storage()
-    storage.queue_state(0, build_saved_state("abc"))
+    storage.queue_state(0, build_state(1))
     if replacement_time == "before_write":
         storage.queue_state(0, build_state(2))
     for now in (0.0, RETRY_SECONDS):
@@ -136,8 +108,8 @@ def test_a_version_of_a_failed_write_is_stored_after_its_state_is_replaced(repla
             storage.queue_state(0, build_state(2))
     write_queued_states(store, storage, 2 * RETRY_SECONDS)
     for supplier in (storage.archive, GroupCommit(store).archive):
-        assert supplier.is_witness("a")
-        reply = supplier.read_versions("a", RestoreRequest(0, "b", (0, ""), 9, 2))
-        assert [version.model for version in reply.versions] == [b"model 1"]
+        assert 1 in supplier.rounds["c1"]
+        versions = supplier.query_versions(VersionQuery(0, "c1", 1, 1, 2, includes_model=True))
+        assert [version.model for version in versions] == [b"model 1"]
     storage.queue_state(0, build_state(3))
     assert b"model 1" not in storage.take_batch(2 * RETRY_SECONDS).values()

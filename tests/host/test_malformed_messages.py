@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from meshfl.archive.wire.messages import HolderRoute, RestoreReply, RestoreRequest, WitnessGroup
+from meshfl.archive.wire.messages import HolderRoute, RangeRequest, SearchReply
 from meshfl.device.message_checks import check_message
 from meshfl.errors import ProtocolError
 from meshfl.host.host import Host
@@ -66,8 +66,8 @@ def send_from_root(monkeypatch, profile, build_message):
         JoinRetry(1, b"", {0: b"\0"}),
         ForkNotice(BUNDLE, None, False),
         HeadTransfer(BUNDLE),
-        RestoreRequest(1, "d0", (0, ""), 9, 1, ((WitnessGroup("c1"), b"\1"),)),
-        RestoreReply(1, (), missed=b"\1"),
+        RangeRequest(1, {"c1": b"\1"}, None, 1),
+        SearchReply(1, (), missed=b"\1"),
         HolderRoute(b"\1"),
         Signature(b"\0", False),
         build_reply(votes=Votes(b"\0")),

@@ -41,7 +41,7 @@ def test_equal_requests_from_other_nodes_share_one_object():
     router = create_router(StreamRouter)
     headers = [WaveHeader(1, 1, number, number, 0, 0, 0, 0, b"") for number in (1, 1, 2)]
     bundle = Bundle(b"", None, None, is_delta=True)
-    requests = [Propose(header, NO_BALLOT, bundle, {}, None) for header in headers]
+    requests = [Propose(header, NO_BALLOT, bundle, {}) for header in headers]
     receive_envelopes(router, (3, 2, LinkUp()), *((3, 2, request) for request in requests))
     received = [message for *_, message in router.inbox][1:]
     assert received == requests and received[0] is received[1]

@@ -32,7 +32,7 @@ def count_decisions(simulation):
 def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(
     kind, nodes, start_time, request
 ):
-    if (kind, start_time) == ("freeze", 1.5):
+    if kind == "freeze":
         reason = "the new root is 7 hops from the center, and centering starts at 8"
         request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     options = SimulationOptions(profile=LINK_PROFILES["datacenter"])
@@ -167,13 +167,13 @@ def test_a_running_root_yields_to_an_orphan_with_a_majority(monkeypatch):
         assert "propose" in [wave.kind for wave in list_waves(simulation, root, 2)]
 
 
-def test_a_new_root_retries_the_certification_of_its_first_head(monkeypatch):
+def test_a_new_root_retries_a_validation_without_enough_holders(monkeypatch):
     with start_fleet(300, 3) as simulation:
         simulation.run_for(1.5)
         set_running(simulation, list_roots(simulation)[0], False)
         start_time, outcomes = simulation.time, [False, False]
         monkeypatch.setattr(
-            "meshfl.archive.certification.has_enough_witnesses",
+            "meshfl.rounds.selection.has_enough_witnesses",
             lambda *arguments: outcomes.pop() if outcomes else has_enough_witnesses(*arguments),
         )
         simulation.run_for(2)

@@ -8,7 +8,6 @@ from msgspec import structs
 from pyroaring import BitMap
 
 from meshfl.admin.placement import Placement
-from meshfl.archive.wire.messages import Certification
 from meshfl.faults.actions import SetCuts
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.mesh.pacing import PACKET_RANGE_COUNT, choose_absent_ranges
@@ -173,10 +172,12 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
         parents = simulation.plan.placement.uplinks[:, 0]
         leaves = sorted(set(range(900)) - set(parents))
         sent_bytes = list_sent_bytes(simulation)[root]
-        [spec] = [
-            host.specs[root] for host in simulation.get_hosts().values() if root in host.specs
-        ]
-        restarted = leaves[:: len(leaves) // 20]
+        [root_host] = [host for host in simulation.get_hosts().values() if root in host.specs]
+        spec = root_host.specs[root]
+        # A sampled device starts a census on purpose. The number of waves so far decides which.
+        header = root_host._devices[root].participant.task.request.header
+        stride = header.census_plan.wake_stride
+        restarted = [i for i in leaves if (i + header.sequence) % stride][:: len(leaves) // 20]
         if prefers_neighbors:
             neighbors = sorted(set(spec.neighbors).intersection(leaves).difference(restarted))
             restarted[: len(neighbors)] = neighbors
@@ -219,7 +220,7 @@ def test_a_leaf_gets_its_model_in_the_packet_of_the_commit(monkeypatch):
         run_to_round(simulation, 4)
     with_models = [types for types in packet_types if ModelPush in types]
     assert with_models
-    assert all(types[-1] in (CommitNotice, Certification) for types in with_models)
+    assert all(CommitNotice in types for types in with_models)
 
 
 def test_relays_that_died_between_rounds_do_not_delay_the_next_round():

@@ -46,5 +46,5 @@ def test_unanswered_listings_do_not_block_the_download_of_a_model():
 
     node = MagicMock()
     node.host.health.max_valid_version = None
-    node.host.find_current_device().restorer.create_lookup().find_versions = find_versions
+    node.host.find_current_device().keeper.create_lookup().find_versions = find_versions
     asyncio.run(run_queries())

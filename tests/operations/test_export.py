@@ -16,7 +16,7 @@ from tests.support.waiting import wait_until
 
 
 def try_export(fleet, nodes, *options):
-    """A head is missing from its commit until its certification."""
+    """A head is missing until its holders have written its commit."""
     url_options = [f"--url={fleet.get_entry(node).api_url}" for node in nodes]
     try:
         return run_json("export", *url_options, *options)

@@ -1,3 +1,4 @@
+from collections import defaultdict
 from dataclasses import replace
 
 from msgspec import structs
@@ -10,6 +11,7 @@ from meshfl.simulator.light_fleet import plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
 from meshfl.simulator.store import MemoryStore
+from tests.support.simulated_fleet import get_newest_epoch
 
 
 def create_simulation(fleet, settings=None, **options):
@@ -45,27 +47,42 @@ def run_until_ready(simulation, node, timeout_seconds=3000):
 
     def is_ready():
         is_confirmed = all(host.get_status(index).epoch is not None for index in host.specs)
-        return is_confirmed and not host.count_restoring_devices()
+        return is_confirmed and not host.is_restoring()
 
     assert simulation.run_until(is_ready, timeout_seconds)
 
 
 def list_missing_copies(simulation, saves):
-    """Return each witness of `saves` whose node's last disk lacks the version."""
-    placement, held = simulation.plan.placement, set()
+    """Return the `saves` whose copies span fewer nodes or domains than the fleet, up to 3."""
+    domains, holders = simulation.plan.placement.failure_domains, defaultdict(set)
     for node, outcome in simulation.outcomes.items():
         store = MemoryStore(outcome.disk_images[-1].rows)
         for stored in list_versions(store):
             version = stored.version
             assert compute_hash(read_model(store, version.model_hash)) == version.model_hash
-            for index in placement.node_ranges[node] if stored.witnesses else ():
-                held.add((placement.device_ids[index], version.cluster_id, version.version))
+            holders[version.cluster_id, version.version, stored.witnesses].add(node)
+
+    def count_spread(nodes):
+        return min(3, len(nodes)), min(3, len({domains[node] for node in nodes}))
+
     return [
-        copy
+        save
         for save in saves
-        for witness in save.witnesses
-        if (copy := (witness, save.cluster_id, save.version)) not in held
+        if count_spread(holders[save.cluster_id, save.version, save.witnesses])
+        != count_spread(simulation.outcomes)
     ]
+
+
+def list_replica_nodes(simulation, cluster_id="c1"):
+    """Return the nodes that have reported as replicas, by the newest epoch."""
+    replicas = get_newest_epoch(simulation).chains[cluster_id].replicas
+    indexes = [replica.device_index for replica in replicas if replica.device_index is not None]
+    return [int(node) for node in simulation.plan.placement.get_nodes(indexes)]
+
+
+def is_fleet_ready(simulation, nodes):
+    hosts = simulation.get_hosts()
+    return not any(hosts[node].is_restoring() for node in nodes)
 
 
 def list_saves(simulation, last_round):

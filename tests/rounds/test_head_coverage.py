@@ -1,19 +1,18 @@
 """Readiness accounts for a cluster's last round, also if only absent witnesses hold it."""
 
-import numpy as np
 import pytest
 
-from meshfl.archive.certification import Certifier
-from meshfl.archive.cluster_ending import MAX_DEFERRED_EPOCH_COUNT
 from meshfl.clustering.encoding import encode_signatures
-from meshfl.faults.actions import SetCuts, SetDeviceRunning, StartNode, StopNode
+from meshfl.faults.actions import SetCuts, SetDeviceRunning, SnapshotDisk, StartNode, StopNode
 from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
 from tests.clustering.point_clouds import draw_groups, draw_points
 from tests.rounds.support import (
     find_nodes,
+    is_fleet_ready,
     list_held_versions,
     list_missing_copies,
+    list_replica_nodes,
     list_saves,
     restart_node,
     revoke_devices,
@@ -24,7 +23,6 @@ from tests.support.simulated_fleet import (
     check_promises,
     control_signatures,
     cut_off_nodes,
-    find_smallest_cluster,
     get_newest_epoch,
     set_running,
     start_simulation,
@@ -35,14 +33,8 @@ NODES = frozenset(range(13))
 LATE_NODE = 1
 
 
-@pytest.fixture
-def immediate_ending(monkeypatch):
-    """A cluster ends without another certification, as it does if its members stay absent."""
-    monkeypatch.setattr("meshfl.archive.cluster_ending.MAX_DEFERRED_EPOCH_COUNT", 0)
-
-
 def save_head_on_new_witnesses(simulation):
-    """Return the head's Save. Each earlier round has a holder that is no witness of the head."""
+    """Return the head's Save and the nodes that hold it. The first is no replica."""
     simulation.apply_action(StopNode(LATE_NODE, "crash"))
     run_to_round(simulation, 3)
     simulation.run_for(20)
@@ -51,17 +43,16 @@ def save_head_on_new_witnesses(simulation):
         lambda: LATE_NODE in find_nodes(simulation, list_saves(simulation, 99)[-1].witnesses), 5000
     )
     simulation.run_for(20)
-    *earlier_saves, head = list_saves(simulation, 99)
-    assert all(set(save.witnesses) - set(head.witnesses) for save in earlier_saves)
-    return head
+    head, hosts = list_saves(simulation, 99)[-1], simulation.get_hosts()
+    nodes = [node for node in hosts if head.round in hosts[node].archive.rounds.get("c1", ())]
+    assert len(nodes) == 4 and LATE_NODE not in list_replica_nodes(simulation)
+    return head, sorted(nodes, key=lambda node: node != LATE_NODE)
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
-@pytest.mark.usefixtures("immediate_ending")
-def test_a_blank_witness_is_unready_for_a_head_that_ended_after_all_nodes_restarted(profile):
+def test_a_node_is_unready_for_a_head_that_ended_after_all_nodes_restarted(profile):
     with start_simulation(FLEET, profile) as simulation:
-        head = save_head_on_new_witnesses(simulation)
-        blank_node, *cut_nodes = find_nodes(simulation, head.witnesses)
+        head, (blank_node, *cut_nodes) = save_head_on_new_witnesses(simulation)
         other_nodes = sorted(NODES - {blank_node, *cut_nodes})
         cut_off_nodes(simulation, set(cut_nodes))
         for node in (blank_node, *other_nodes):
@@ -73,7 +64,7 @@ def test_a_blank_witness_is_unready_for_a_head_that_ended_after_all_nodes_restar
         simulation.run_for(2000)
         simulation.apply_action(StartNode(blank_node, "empty"))
         simulation.run_for(3000)
-        assert simulation.get_hosts()[blank_node].count_restoring_devices()
+        assert not is_fleet_ready(simulation, [blank_node, *other_nodes])
         simulation.apply_action(SetCuts(frozenset()))
         for node in NODES:
             run_until_ready(simulation, node)
@@ -81,56 +72,39 @@ def test_a_blank_witness_is_unready_for_a_head_that_ended_after_all_nodes_restar
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
-@pytest.mark.parametrize("kept_index", range(3))
-@pytest.mark.usefixtures("immediate_ending")
-def test_a_node_is_unready_while_the_last_witness_of_the_head_is_cut_off(profile, kept_index):
+@pytest.mark.parametrize("kept_index", range(4))
+def test_a_node_is_unready_while_the_last_copy_of_the_head_is_cut_off(profile, kept_index):
     with start_simulation(FLEET, profile) as simulation:
-        revoked_ids = list(save_head_on_new_witnesses(simulation).witnesses)
-        [kept_node] = find_nodes(simulation, [revoked_ids.pop(kept_index)])
+        _, revoked_nodes = save_head_on_new_witnesses(simulation)
+        kept_node = revoked_nodes.pop(kept_index)
+        hosts = simulation.get_hosts()
+        revoked_ids = [spec.device_id for n in revoked_nodes for spec in hosts[n].specs.values()]
         cut_off_nodes(simulation, {kept_node})
         revoke_devices(simulation, revoked_ids)
         hosts = {n: h for n, h in simulation.get_hosts().items() if h.specs and n != kept_node}
-        # The epoch that ends a cluster does not certify its head again.
         simulation.issue_directive(max(hosts), SetSettings((("horizon", 8),)))
         assert not simulation.run_until(
-            lambda: not any(host.count_restoring_devices() for host in hosts.values()), 3000
+            lambda: not any(host.is_restoring() for host in hosts.values()), 3000
         )
         simulation.apply_action(SetCuts(frozenset()))
         for node in hosts:
             run_until_ready(simulation, node)
 
 
-def test_an_uncertified_head_does_not_delay_readiness_by_a_round_interval(monkeypatch):
-    with start_simulation(FLEET) as simulation:
-        run_to_round(simulation, 3)
-        simulation.run_for(20)
-        simulation.apply_action(StopNode(12, "crash"))
-        with monkeypatch.context() as patch:
-            patch.setattr(Certifier, "certify_heads", lambda *arguments: arguments[-1]())
-            simulation.run_for(900)
-        revoke_devices(simulation, [simulation.plan.placement.device_ids[11]])
-        for node in range(11):
-            run_until_ready(simulation, node, timeout_seconds=60)
-        simulation.run_for(200)
-        assert 4 < list_saves(simulation, 99)[-1].round < 9
-
-
-def commit_uncertified_heads(simulation, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(Certifier, "certify_heads", lambda *arguments: arguments[-1]())
-        number = get_newest_epoch(simulation).number
-        assert simulation.run_until(lambda: get_newest_epoch(simulation).number > number, 1000)
-        simulation.run_for(60)
+def commit_next_heads(simulation):
+    number = get_newest_epoch(simulation).number
+    assert simulation.run_until(lambda: get_newest_epoch(simulation).number > number, 1000)
+    simulation.run_for(60)
     return [entry.head for entry in get_newest_epoch(simulation).record.clusters]
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
 @pytest.mark.parametrize("has_blackout", [False, True])
-def test_a_head_is_certified_before_a_new_horizon_ends_it(monkeypatch, profile, has_blackout):
+def test_a_head_that_a_new_horizon_ends_stays_on_three_nodes(profile, has_blackout):
     with start_simulation(FLEET, profile) as simulation:
         simulation.run_for(200)
         simulation.apply_action(StopNode(12, "crash"))
-        [head] = commit_uncertified_heads(simulation, monkeypatch)
+        [head] = commit_next_heads(simulation)
         for node in range(12) if has_blackout else ():
             restart_node(simulation, node)
         simulation.issue_directive(0, SetSettings((("horizon", 8),)))
@@ -150,12 +124,10 @@ def wipe_and_restore_device(simulation, index):
     set_running(simulation, [index], False)
     simulation.apply_action(SetDeviceRunning(0, index, True, wipe=True))
     simulation.run_for(1)
-    assert simulation.run_until(
-        lambda: not simulation.get_hosts()[0].count_restoring_devices(), 2000
-    )
+    assert simulation.run_until(lambda: not simulation.get_hosts()[0].is_restoring(), 2000)
 
 
-def test_a_head_is_certified_before_a_merge_ends_it(monkeypatch):
+def test_a_blank_device_is_ready_after_a_merge(monkeypatch):
     signatures = list(draw_groups(15, 15))
     report_changes = control_signatures(monkeypatch, signatures)
     with start_simulation(LightFleet(30, 1, round_interval_seconds=900)) as simulation:
@@ -163,65 +135,46 @@ def test_a_head_is_certified_before_a_merge_ends_it(monkeypatch):
         set_running(simulation, [14], False)
         signatures[:] = encode_signatures(draw_points(30, 2))
         report_changes(list(range(30)))
-        assert len(commit_uncertified_heads(simulation, monkeypatch)) == 2
+        assert len(commit_next_heads(simulation)) == 2
         simulation.run_for(2000)
         assert len(get_newest_epoch(simulation).record.clusters) == 1
         wipe_and_restore_device(simulation, 28)
     check_promises(simulation)
 
 
-@pytest.mark.parametrize("exhausts_deferral", [False, True])
-def test_corrected_identifiers_defer_the_end_of_an_uncertified_head(monkeypatch, exhausts_deferral):
-    points = np.vstack([draw_points(9, 0, deviation=0.02), draw_points(31, 1, deviation=0.02)])
-    signatures = list(encode_signatures(points))
-    report_changes = control_signatures(monkeypatch, signatures)
-    with start_simulation(LightFleet(40, 1, round_interval_seconds=900)) as simulation:
-        simulation.run_for(200)
-        cluster_id, _ = find_smallest_cluster(simulation)
-        set_running(simulation, [39], False)
-        # Devices 9 to 15 form a group nearer to the small cluster's landmarks, so the plan keeps
-        # both identifiers. That cluster's members choose the other group, which ends it.
-        points[:9, :2] += (-1.1, 1.1)
-        points[9:, :2] += (0.9, -0.9)
-        points[:, 2] += 2
-        points[9:16, :3] += (0.2, -0.2, -4)
-        signatures[:] = encode_signatures(points)
-        report_changes(list(range(39)))
-        heads = commit_uncertified_heads(simulation, monkeypatch)
-        [head] = [head for head in heads if head.cluster_id == cluster_id]
-        if exhausts_deferral:
-            monkeypatch.setattr("meshfl.archive.cluster_ending.has_round", lambda *_: False)
-        simulation.run_for(5000)
-        wipe_and_restore_device(simulation, 28)
-        deferred_count = MAX_DEFERRED_EPOCH_COUNT if exhausts_deferral else 1
-        final_rounds = dict(get_newest_epoch(simulation).record.final_rounds)
-        assert final_rounds == {cluster_id: head.round + deferred_count}
-    check_promises(simulation)
+def lose_all_copies(simulation):
+    """Replace the disks of the first replicas at once while node 12 is down. Return their nodes."""
+    simulation.run_for(200)
+    simulation.apply_action(StopNode(12, "crash"))
+    nodes = [node for node, host in simulation.get_hosts().items() if host.archive.rounds]
+    for node in nodes:
+        simulation.apply_action(SnapshotDisk(node, 1))
+        restart_node(simulation, node, "empty")
+    simulation.run_for(1000)
+    assert not is_fleet_ready(simulation, range(12))
+    return nodes
 
 
-@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
-def test_a_new_horizon_applies_after_the_deferral_limit(monkeypatch, profile):
-    with start_simulation(FLEET, profile) as simulation:
-        simulation.run_for(200)
-        monkeypatch.setattr("meshfl.archive.cluster_ending.has_round", lambda *_: False)
-        [entry] = get_newest_epoch(simulation).record.clusters
-        simulation.issue_directive(0, SetSettings((("horizon", 8),)))
-        simulation.run_for(300)
-        final_rounds = dict(get_newest_epoch(simulation).record.final_rounds)
-        assert final_rounds == {entry.head.cluster_id: entry.head.round + MAX_DEFERRED_EPOCH_COUNT}
-    check_promises(simulation)
+def test_a_lost_round_gets_new_copies_when_a_backup_brings_it_back():
+    with start_simulation(FLEET) as simulation:
+        nodes = lose_all_copies(simulation)
+        simulation.apply_action(StartNode(12))
+        simulation.run_for(60)
+        assert is_fleet_ready(simulation, NODES)
+        assert get_newest_epoch(simulation).chains["c1"].lost_rounds
+        restart_node(simulation, nodes[0], "old", 1)
+        for node in (nodes[0], *NODES):
+            run_until_ready(simulation, node, timeout_seconds=60)
+        assert not get_newest_epoch(simulation).chains["c1"].lost_rounds
+    assert list_missing_copies(simulation, list_saves(simulation, 2)) == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one wave must hear all voters")
-@pytest.mark.usefixtures("immediate_ending")
-def test_a_round_counts_as_lost_once_each_voter_has_answered(monkeypatch):
+def test_a_round_counts_as_lost_once_each_voter_has_answered():
     with start_simulation(FLEET) as simulation:
-        simulation.run_for(200)
-        simulation.apply_action(StopNode(12, "crash"))
-        commit_uncertified_heads(simulation, monkeypatch)
-        simulation.issue_directive(0, SetSettings((("horizon", 8),)))
-        simulation.run_for(1000)
-        simulation.apply_action(StopNode(11, "crash"))
+        lose_all_copies(simulation)
+        absent_node = max(NODES - {12, *list_replica_nodes(simulation)})
+        simulation.apply_action(StopNode(absent_node, "crash"))
         simulation.apply_action(StartNode(12, "empty"))
         simulation.run_for(1)
-        run_until_ready(simulation, 12)
+        assert simulation.run_until(lambda: is_fleet_ready(simulation, NODES - {absent_node}), 3000)

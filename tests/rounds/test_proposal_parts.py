@@ -23,7 +23,7 @@ def send_proposal(record_bytes):
     """Return a proposal, and the messages that its root sends to CHILD and to LATE_CHILD."""
     header = WaveHeader(1, 1, 1, 2**63 - 1, 65_000, 1, 900, 0, b"")
     bundle = Bundle(Random(0).randbytes(record_bytes), None, None, is_delta=True)
-    proposal, messages = Propose(header, (1, 1), bundle, {}, None), {CHILD: [], LATE_CHILD: []}
+    proposal, messages = Propose(header, (1, 1), bundle, {}), {CHILD: [], LATE_CHILD: []}
     port = Mock(send=lambda child, message: messages[child].append(message))
     port.multicast = lambda children, message: [port.send(child, message) for child in children]
     relay = ProposalRelay(port, [CHILD])

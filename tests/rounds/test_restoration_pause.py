@@ -11,7 +11,7 @@ from tests.support.simulated_fleet import start_simulation
 
 
 def test_a_paused_restoration_follows_a_shorter_round_interval(monkeypatch):
-    monkeypatch.setattr("meshfl.archive.restore_pass.FIELD_BUDGET_BYTES", 1000)
+    monkeypatch.setattr("meshfl.archive.pull.FIELD_BUDGET_BYTES", 1000)
     fleet = LightFleet(5, 5, 1, mean_degree=4, round_interval_seconds=3600)
     with start_simulation(fleet, "wisun-150") as simulation:
         simulation.run_for(40 * 3600 + 100)
@@ -19,7 +19,7 @@ def test_a_paused_restoration_follows_a_shorter_round_interval(monkeypatch):
         node = find_nodes(simulation, saves[-1].witnesses)[0]
         restart_node(simulation, node, "empty")
         simulation.run_for(400)
-        assert simulation.get_hosts()[node].count_restoring_devices()
+        assert simulation.get_hosts()[node].is_restoring()
         simulation.issue_directive(node, SetSettings((("round_interval_seconds", 20.0),)))
         run_until_ready(simulation, node, timeout_seconds=200)
     assert list_missing_copies(simulation, saves) == []

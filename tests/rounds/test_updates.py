@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from meshfl.archive.node_archive import NodeArchive
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.faults.schedule import FaultSchedule, LossyLinks
 from meshfl.membership.wire.messages import Signature
@@ -160,6 +161,10 @@ def test_members_with_different_bases_agree_on_a_substitute_for_a_lost_head(monk
         for model in lost_models:
             cache.models.pop(model.hash, None)
 
+    def add_other_rounds(archive, versions, add_versions=NodeArchive.add_versions):
+        add_versions(archive, [archived for archived in versions if archived.version.round != 5])
+
+    monkeypatch.setattr(NodeArchive, "add_versions", add_other_rounds)
     monkeypatch.setattr(ModelCache, "push_models", drop_late_copies)
     monkeypatch.setattr(LightAggregation, "build_candidate", record_parent)
     monkeypatch.setattr(ModelCache, "retain_heads", lose_round_5)

@@ -30,7 +30,7 @@ def find_keys(simulation, node, query):
     """Return None where the API answers 503."""
     device, results = simulation.get_hosts()[node].find_current_device(), []
     wake_node(simulation, node)
-    device.restorer.create_lookup().find_versions(query, device.get_head(), results.append)
+    device.keeper.create_lookup().find_versions(query, device.get_head(), results.append)
     wake_node(simulation, node)
     simulation.run_until(lambda: results, QUERY_TIMEOUT_SECONDS)
     return {archived.key for archived in results[0]} if results else None
@@ -104,7 +104,7 @@ def test_a_listing_has_a_former_cluster_whose_other_witnesses_are_dead(device_co
             simulation.run_for(0.5)
         device, results = simulation.get_hosts()[query_node].find_current_device(), []
         wake_node(simulation, query_node)
-        device.restorer.create_lookup().find_versions(LISTING, device.get_head(), results.append)
+        device.keeper.create_lookup().find_versions(LISTING, device.get_head(), results.append)
         wake_node(simulation, query_node)
         simulation.run_for(1)
         simulation.apply_action(StartNode(last_node))

@@ -1,7 +1,8 @@
 import pytest
 
-from meshfl.device.validation import ValidationDriver
+from meshfl.device.step_down import StepDown
 from meshfl.faults.actions import StartNode, StopNode
+from meshfl.mesh.runner import WaveRunner
 from meshfl.protocol.history import Decide, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet
 from tests.rounds.support import list_events
@@ -71,12 +72,14 @@ def test_subtree_whose_uplinks_never_start_joins_without_an_election(monkeypatch
 
 @pytest.mark.parametrize("stopped_count", [0, 12])
 def test_first_version_is_served_without_a_further_wave(monkeypatch, stopped_count):
-    certify_heads = ValidationDriver.certify_heads
+    finish_epoch = StepDown.finish_epoch
 
-    def certify_without_next_epoch(driver, selections, on_finished):
-        certify_heads(driver, selections, lambda: None)
+    def stop_after_first_version(step_down, parent, epoch):
+        finish_epoch(step_down, parent, epoch)
+        if epoch.last_rounds:
+            monkeypatch.setattr(WaveRunner, "run_wave", lambda *_: None)
 
-    monkeypatch.setattr(ValidationDriver, "certify_heads", certify_without_next_epoch)
+    monkeypatch.setattr(StepDown, "finish_epoch", stop_after_first_version)
     with start_simulation(FLEET) as simulation:
         assert simulation.run_until(lambda: len(list_events(simulation, Decide)) == 2, 10)
         placement = simulation.plan.placement

@@ -76,7 +76,7 @@ def test_the_installed_devices_are_a_quorum_for_the_first_epoch_only():
         assert collect_entries(simulation, 30, Save)
 
 
-def test_a_version_is_not_saved_while_no_disk_can_store_its_commit():
+def test_a_version_is_not_saved_while_no_disk_can_store_it():
     with start_simulation(LightFleet(18, 3, 1)) as simulation:
         simulation.run_for(3.5)
         start = len(simulation.entries)

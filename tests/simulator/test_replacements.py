@@ -5,6 +5,7 @@ import pytest
 from experiments import unsafe_consensus
 from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.faults.actions import StartNode, StopNode
+from meshfl.protocol.history import WaveEnd
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -48,7 +49,13 @@ def test_the_original_continues_whether_a_copy_stops_before_or_after_its_naming(
         node = next(node for node, host in hosts.items() if not host.get_proposers())
         original = root.head.boots[node, 0]
         simulation.switch_incarnation(node, is_copy=True)
-        while root.head.boots[node, 0] == original and (is_decided or not root.freshness._claims):
+
+        def is_naming_planned():
+            waves = (e.event for e in simulation.entries if e.time > 100)
+            has_collected = any(isinstance(w, WaveEnd) and w.kind == "collect" for w in waves)
+            return has_collected and root.freshness._claims
+
+        while root.head.boots[node, 0] == original and (is_decided or not is_naming_planned()):
             assert simulation.time < 200
             simulation.run_for(0.0005)
         assert (root.head.boots[node, 0] != original) == is_decided

@@ -13,7 +13,7 @@ from msgspec import json, msgpack
 from meshfl.admin.registry import OperatorState, Registry
 from meshfl.admin.replay import adopt_changes
 from meshfl.archive import layout
-from meshfl.archive.witness_index import build_final_round_rows, read_final_rounds
+from meshfl.archive.chain_index import build_final_round_rows, read_final_rounds
 from meshfl.errors import InputError, StorageError
 from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
@@ -265,26 +265,12 @@ def convert_directory(
             batch = retire_protocol_state(store, (previous or identity).fleet_id)
             if file_name == STATE_FILE:
                 batch |= build_final_round_rows(find_unlisted_rounds(survivor, store, epoch))
-                batch |= name_holder(store, devices[0].device_id) if devices else {}
                 batch |= build_replacement_batch(store, signed_changes)
                 batch |= build_revocation_rows(registry.branch_revocations.values())
                 if (stored := read_stored_changes(store)) != signed_changes[: len(stored)]:
                     discarded = list_discarded_revocations(stored, signed_changes)
                     batch |= build_revocation_rows(discarded)
             store.write_batch(batch | rows)
-
-
-def name_holder(store: Store, device_id: str) -> dict[bytes, bytes]:
-    """Return the rows that make `device_id` a witness of each stored version that has none.
-
-    No later proposer certifies those versions, and only a witness's versions get further copies.
-    """
-    rows = {}
-    for stored in layout.list_versions(store):
-        name = layout.build_version_name(stored.version.version, stored.version.cluster_id)
-        if not stored.witnesses and store.read_value(layout.NAMED_PREFIX + name) is None:
-            rows[layout.NAMED_PREFIX + name] = layout.encode_witnesses((device_id,))
-    return rows
 
 
 def find_unlisted_rounds(survivor: Survivor, store: Store, first_epoch: Epoch) -> dict[str, int]:

@@ -1,1 +1,1 @@
-"""Keeps saved versions: their witnesses, their layout in a store, search and restoration."""
+"""Keeps saved versions: their holders and replicas, their layout in a store, and their search."""

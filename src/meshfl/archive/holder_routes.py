@@ -1,4 +1,4 @@
-"""Tracks which children lead to holders: the witnesses, and the custodians of nodes with copies.
+"""Tracks which children lead to holders: the owners of archives with any saved version.
 
 A device tells its parent the holders in its subtree whenever they or the parent change, so routes
 follow each repair without a wave. A holder that leaves the tree may be about to join it elsewhere.
@@ -9,8 +9,7 @@ import math
 
 from pyroaring import BitMap, FrozenBitMap
 
-from meshfl.archive.wire.messages import HolderRoute, SearchRequest, VersionQuery, WitnessPoll
-from meshfl.archive.wire.witness_filter import may_contain
+from meshfl.archive.wire.messages import HolderRoute
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import decode_indexes, encode_indexes
 from meshfl.protocol.tree_view import TreeView
@@ -26,7 +25,6 @@ _NO_HOLDERS = FrozenBitMap()
 
 class HolderRoutes:
     __slots__ = (
-        "_filters",
         "_holders",
         "_informed_parent",
         "_loss_times",
@@ -44,40 +42,15 @@ class HolderRoutes:
         self._tree = tree
         self.is_holder = False
         self.by_child: dict[int, FrozenBitMap] = {}
-        # On field links, the witness filter of each child whose holders are unchanged since.
-        self._filters: dict[int, int] | None = None
         # The holders in the subtree, and the neighbor that knows them.
         self._holders, self._informed_parent = _NO_HOLDERS, NO_DEVICE
         # When the device became a root, and when each holder has left its tree since.
         self._root_time = -math.inf
         self._loss_times: dict[int, float] | None = None
 
-    def handle_route(self, child: int, route: HolderRoute) -> bool:
-        """Return whether this device is a root, and did not expect one of the holders."""
-        holders = decode_indexes(route.holders)
-        is_unexpected = self._tree.is_root and not holders <= self.list_expected_holders()
-        self.by_child[child] = holders
-        if self._filters:
-            self._filters.pop(child, None)
+    def handle_route(self, child: int, route: HolderRoute) -> None:
+        self.by_child[child] = decode_indexes(route.holders)
         self.update_routes()
-        return is_unexpected
-
-    def add_child_filter(self, child: int, witness_filter: int) -> None:
-        if self._port.has_field_links:
-            filters = {c: bits for c, bits in (self._filters or {}).items() if c in self.by_child}
-            self._filters = filters | {child: filters.get(child, 0) | witness_filter}
-
-    def list_excluded_children(self, request: SearchRequest) -> list[int]:
-        """Return the children whose holders `request` does not concern."""
-        if isinstance(request, VersionQuery):
-            return []
-        if targets := decode_indexes(request.targets):
-            return [child for child, holders in self.by_child.items() if not holders & targets]
-        if isinstance(request, WitnessPoll) or request.is_exhaustive:
-            return []
-        device_id = request.device_id
-        filters = (self._filters or {}).items()
-        return [c for c, bits in filters if c in self.by_child and not may_contain(bits, device_id)]
 
     def handle_parent_change(self) -> None:
         self._informed_parent = NO_DEVICE

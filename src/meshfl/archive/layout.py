@@ -4,24 +4,26 @@ host/format                 DISK_FORMAT_VERSION
 host/state/<sequence>       one group commit: distinct states, each with a bitmap of devices
 host/seal                   the seal of the last clean stop
 host/part/<hash>            an epoch record or one of its parts; deleted once unreferenced
-host/part/model/<hash>      a candidate, or a model that is only served; deleted once unreferenced
-host/model/<hash>           an archived model; never deleted
-host/version/<number><id>   a committed version whose model is archived; never deleted
+host/part/model/<hash>      a model of a device's state; deleted once unreferenced
+host/candidate/<hash>       a Candidate, by its record_hash; deleted once it is decided
+host/model/<hash>           a saved version's model; never deleted
+host/version/<number><id>   a saved version; never deleted
 host/loss/<number><id>      that version's validation loss, if it has one
-host/saved/<number><id>     the witnesses of all known certifications of that version
-host/named/<number><id>     further witnesses, of certifications whose outcome is unknown here
-host/index/...              see meshfl.archive.witness_index
+host/saved/<number><id>     that version's holders
+host/named/<number><id>     further holders, which only releases up to 0.4 wrote
+host/index/...              see meshfl.archive.chain_index
 """
 
 import sys
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import cache, lru_cache
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from functools import cache
 
 import msgspec
 from msgspec import Struct, msgpack
 from pyroaring import BitMap
 
-from meshfl.archive.wire.messages import ArchivedVersion, VersionKey, WitnessGroup
+from meshfl.archive.holder_rule import Candidate
+from meshfl.archive.wire.messages import ArchivedVersion, VersionKey
 from meshfl.consensus.seals import Seal
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.protocol.durable import DurableState
@@ -44,22 +46,30 @@ PART_PREFIX = b"host/part/"
 _FORMAT_KEY = b"host/format"
 _FORMAT_VALUE = str(DISK_FORMAT_VERSION).encode()
 _SEAL_KEY = b"host/seal"
-_MODEL_PREFIX = b"host/model/"
+MODEL_PREFIX = b"host/model/"
 _DISPOSABLE_MODEL_PREFIX = PART_PREFIX + b"model/"
 _VERSION_PREFIX = b"host/version/"
 SAVED_PREFIX = b"host/saved/"
 NAMED_PREFIX = b"host/named/"
 INDEX_PREFIX = b"host/index/"
 _LOSS_PREFIX = b"host/loss/"
+_CANDIDATE_PREFIX = b"host/candidate/"
 # Keys that stay valid without the device states, for example in a replacement store.
-ARCHIVE_PREFIXES = (_MODEL_PREFIX, _VERSION_PREFIX, SAVED_PREFIX, NAMED_PREFIX, _LOSS_PREFIX)
+ARCHIVE_PREFIXES = (
+    MODEL_PREFIX,
+    _VERSION_PREFIX,
+    SAVED_PREFIX,
+    NAMED_PREFIX,
+    _LOSS_PREFIX,
+    _CANDIDATE_PREFIX,
+)
 # Sorts after every result of build_version_name.
 MAX_VERSION_NAME = b"\xff"
 
 
 class StoredVersion(Struct, frozen=True):
     version: Version
-    # Empty if the version is committed and stored here, but not known here to be saved.
+    # Empty only until a node has opened a store of release 0.4 or earlier.
     witnesses: tuple[str, ...]
     validation_loss: float | None = None
 
@@ -73,6 +83,7 @@ class _StateRow(Struct, frozen=True, array_like=True):
     accepted_hash: bytes | None
     cluster_id: str | None
     model_hashes: list[bytes]
+    # Only releases up to 0.4 set it.
     first_unrestored_version: int | None = None
     rival_hash: bytes | None = None
 
@@ -88,7 +99,10 @@ def list_first_rows(
     devices: Iterable[int], epoch: Epoch, models: Sequence[bytes] = ()
 ) -> dict[bytes, bytes]:
     state = DurableState(epoch, is_empty=False, models=frozenset(map(open_model, models)))
-    return list_blobs(state) | encode_states(0, {state: list(devices)})
+    blobs = list_blobs(state, {m.hash for m in state.models}) | {
+        MODEL_PREFIX + m.hash: m.data for m in state.models
+    }
+    return blobs | encode_states(0, {state: list(devices)})
 
 
 def list_versions(store: Store) -> list[StoredVersion]:
@@ -153,12 +167,13 @@ def list_newest_keys(
 def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
     """Return the archive rows of a damaged store, less those of versions that lost their model.
 
-    The index then shows these versions as missing, and other witnesses restore them.
+    The index then shows these versions as missing, and a replica pulls them again.
     """
-    selected = {key: value for key, value in rows.items() if key.startswith(_MODEL_PREFIX)}
+    kept_prefixes = MODEL_PREFIX, _CANDIDATE_PREFIX
+    selected = {key: value for key, value in rows.items() if key.startswith(kept_prefixes)}
     for key, value in rows.items():
         if key.startswith(_VERSION_PREFIX) and (
-            _MODEL_PREFIX + msgpack.decode(value, type=Version).model_hash in rows
+            MODEL_PREFIX + msgpack.decode(value, type=Version).model_hash in rows
         ):
             keys = (prefix + key.removeprefix(_VERSION_PREFIX) for prefix in ARCHIVE_PREFIXES)
             selected.update((key, rows[key]) for key in keys if key in rows)
@@ -166,8 +181,17 @@ def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
 
 
 def read_model(store: Store, model_hash: bytes) -> bytes | None:
-    archived = store.read_value(_MODEL_PREFIX + model_hash)
+    archived = store.read_value(MODEL_PREFIX + model_hash)
     return archived or store.read_value(_DISPOSABLE_MODEL_PREFIX + model_hash)
+
+
+def list_candidates(store: Store) -> list[Candidate]:
+    rows = store.scan_prefix(_CANDIDATE_PREFIX)
+    return [msgpack.decode(value, type=Candidate) for _, value in rows]
+
+
+def build_candidate_key(version: Version) -> bytes:
+    return _CANDIDATE_PREFIX + version.record_hash
 
 
 def read_newest_epoch(store: Store) -> Epoch:
@@ -182,7 +206,8 @@ def list_keys_after(store: Store, number: int) -> list[bytes]:
     for prefix in (_VERSION_PREFIX, SAVED_PREFIX, NAMED_PREFIX, _LOSS_PREFIX):
         first_key = prefix + build_version_name(number + 1, "")
         keys += [key for key, _ in store.scan_prefix(prefix) if key >= first_key]
-    return [_SEAL_KEY, *keys]
+    versions = (candidate.version for candidate in list_candidates(store))
+    return [_SEAL_KEY, *keys, *(build_candidate_key(v) for v in versions if v.version > number)]
 
 
 def read_seal(store: Store) -> Seal | None:
@@ -212,7 +237,7 @@ def encode_states(sequence: int, groups: Mapping[DurableState, list[int]]) -> di
             None if state.accepted is None else state.accepted.hash,
             state.cluster_id or state.counted_cluster_id,
             sorted(model.hash for model in state.models),
-            state.first_unrestored_version,
+            None,
             None if state.rival is None else state.rival.hash,
         )
         for state, devices in groups.items()
@@ -220,18 +245,13 @@ def encode_states(sequence: int, groups: Mapping[DurableState, list[int]]) -> di
     return {_FORMAT_KEY: _FORMAT_VALUE, build_state_key(sequence): msgpack.encode(rows)}
 
 
-def list_blobs(state: DurableState, *, archives_all_heads: bool = True) -> dict[bytes, bytes]:
-    """Return the immutable values, by key, that must be durable together with `state`.
-
-    Witnessed models are archived. With `archives_all_heads`, so is every committed one.
-    """
-    blobs, witnessed = {}, state.witnessed_hashes
-    heads = state.head.model_masks if archives_all_heads else ()
-    for model in state.models:
-        is_archived = witnessed is None or model.hash in witnessed or model.hash in heads
-        blobs[(_MODEL_PREFIX if is_archived else _DISPOSABLE_MODEL_PREFIX) + model.hash] = (
-            model.data
-        )
+def list_blobs(state: DurableState, archived_hashes: Container[bytes]) -> dict[bytes, bytes]:
+    """Return the immutable values, by key, that must be durable together with `state`."""
+    blobs = {
+        _DISPOSABLE_MODEL_PREFIX + model.hash: model.data
+        for model in state.models
+        if model.hash not in archived_hashes
+    }
     for epoch in (state.head, state.accepted, state.rival):
         if epoch is not None:
             blobs[PART_PREFIX + epoch.hash] = epoch.encoded_record
@@ -239,15 +259,6 @@ def list_blobs(state: DurableState, *, archives_all_heads: bool = True) -> dict[
             blobs[PART_PREFIX + epoch.record.partition_hash] = epoch.partition
             if epoch.member_table:
                 blobs[PART_PREFIX + epoch.record.table_hash] = epoch.member_table
-    witnesses = {} if state.saved is None else dict(state.saved.witnesses)
-    for cluster_index, entry in enumerate(state.head.record.clusters):
-        head = entry.head
-        if head.round and _MODEL_PREFIX + head.model_hash in blobs:
-            head_witnesses = witnesses.get(cluster_index, ())
-            data = blobs[_MODEL_PREFIX + head.model_hash]
-            blobs |= encode_version(
-                ArchivedVersion(head, head_witnesses, entry.validation_loss, data)
-            )
     return blobs
 
 
@@ -270,7 +281,7 @@ def parse_version_key(prefix: bytes, key: bytes) -> VersionKey:
 def encode_version(archived: ArchivedVersion) -> dict[bytes, bytes]:
     name = build_version_name(*archived.key)
     rows = {
-        _MODEL_PREFIX + archived.version.model_hash: archived.model,
+        MODEL_PREFIX + archived.version.model_hash: archived.model,
         _VERSION_PREFIX + name: msgpack.encode(archived.version),
     }
     if archived.validation_loss is not None:
@@ -280,35 +291,29 @@ def encode_version(archived: ArchivedVersion) -> dict[bytes, bytes]:
     return rows
 
 
-def read_round(
-    read_value: Callable[[bytes], bytes | None], number: int, cluster_id: str
-) -> int | None:
-    """Return None if the version's record is missing."""
-    encoded = read_value(_VERSION_PREFIX + build_version_name(number, cluster_id))
-    return None if encoded is None else msgpack.decode(encoded, type=Version).round
-
-
-def read_archived_version(
-    store: Store, number: int, group: WitnessGroup, *, includes_model: bool
+def read_version(
+    read_value: Callable[[bytes], bytes | None], key: VersionKey, *, includes_model: bool
 ) -> ArchivedVersion | None:
     """Return None if the version's record or its requested model is missing."""
-    name = build_version_name(number, group.cluster_id)
-    if (encoded := store.read_value(_VERSION_PREFIX + name)) is None:
+    name = build_version_name(*key)
+    if (encoded := read_value(_VERSION_PREFIX + name)) is None:
         return None
     version = msgpack.decode(encoded, type=Version)
-    if (model := read_model(store, version.model_hash) if includes_model else b"") is None:
+    if (model := read_value(MODEL_PREFIX + version.model_hash) if includes_model else b"") is None:
         return None
-    encoded_loss = store.read_value(_LOSS_PREFIX + name)
-    loss = None if encoded_loss is None else msgpack.decode(encoded_loss, type=float)
-    return ArchivedVersion(version, group.saved, loss, model, group.named)
+    witnesses, loss = read_value(SAVED_PREFIX + name), read_value(_LOSS_PREFIX + name)
+    return ArchivedVersion(
+        version,
+        decode_witnesses(witnesses) if witnesses else (),
+        msgpack.decode(loss, type=float) if loss else None,
+        model,
+    )
 
 
 def encode_witnesses(witnesses: tuple[str, ...]) -> bytes:
     return msgpack.encode(witnesses)
 
 
-# Few distinct lists exist, so the versions in an index share them.
-@lru_cache(maxsize=1024)
 def decode_witnesses(value: bytes) -> tuple[str, ...]:
     return msgpack.decode(value, type=tuple[str, ...])
 
@@ -336,13 +341,9 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
         return epoch
 
     @cache
-    def is_archived(model_hash: bytes) -> bool:
-        return store.read_value(_MODEL_PREFIX + model_hash) is not None
-
-    @cache
     def load_model(model_hash: bytes) -> Model:
-        prefix = _MODEL_PREFIX if is_archived(model_hash) else _DISPOSABLE_MODEL_PREFIX
-        return open_model(_read_blob(store, prefix + model_hash))
+        archived = store.read_value(MODEL_PREFIX + model_hash)
+        return open_model(archived or _read_blob(store, _DISPOSABLE_MODEL_PREFIX + model_hash))
 
     states: dict[int, DurableState] = {}
     sequences = []
@@ -358,8 +359,6 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
                     None if row.accepted_hash is None else load_epoch(row.accepted_hash),
                     row.cluster_id,
                     frozenset(map(load_model, row.model_hashes)),
-                    witnessed_hashes=frozenset(filter(is_archived, row.model_hashes)),
-                    first_unrestored_version=row.first_unrestored_version,
                     rival=None if row.rival_hash is None else load_epoch(row.rival_hash),
                 )
                 states.update(dict.fromkeys(BitMap.deserialize(row.devices), state))

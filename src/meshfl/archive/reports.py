@@ -1,43 +1,45 @@
-"""Merges the archive parts of collect answers."""
+"""Builds and merges the archive parts of collect answers."""
 
 from collections.abc import Sequence
+from functools import reduce
 
-from meshfl.archive.wire.reports import ArchiveReport
-from meshfl.archive.wire.round_coverage import RoundCoverage, merge_coverage
-from meshfl.archive.wire.witness_digests import PairDigest, merge_digests
-from meshfl.archive.wire.witness_filter import FILTER_BYTES, encode_filter
-from meshfl.protocol.locations import merge_locations
+from pyroaring import BitMap
 
-# One device's witness filter, its unmerged digests and its coverage.
-OwnVersions = tuple[int, tuple[PairDigest, ...], RoundCoverage | None]
-NO_VERSIONS: OwnVersions = 0, (), None
+from meshfl.archive.readiness import find_unlisted_rounds
+from meshfl.archive.wire.messages import Archive
+from meshfl.archive.wire.reports import ArchiveReport, ReplicaReport
+from meshfl.archive.wire.round_coverage import (
+    FINAL_PREFIX,
+    decode_rounds,
+    encode_coverage,
+    merge_coverage,
+)
+from meshfl.protocol.records import Epoch
 
 
-def decode_witness_filter(encoded: bytes) -> int:
-    return int.from_bytes(encoded[:FILTER_BYTES])
+def build_report(
+    archive: Archive, head: Epoch, location: int, device_index: int
+) -> ArchiveReport | None:
+    """A node that is no replica reports only the rounds that `head` does not account for."""
+    unlisted = find_unlisted_rounds(archive, head).items()
+    reported = {FINAL_PREFIX + cluster_id: BitMap([last]) for cluster_id, last in unlisted}
+    for cluster_id, held in archive.rounds.items():
+        if (chain := head.chains.get(cluster_id)) and (chain.missing_rounds or chain.lost_rounds):
+            gaps = decode_rounds(chain.missing_rounds) | decode_rounds(chain.lost_rounds)
+            reported[cluster_id] = held & gaps
+    match_indexes = {}
+    for cluster_id in head.replicated_ids.get(location, ()):
+        held = reported[cluster_id] = archive.rounds.get(cluster_id, BitMap())
+        lacking = BitMap(range(1, head.last_rounds[cluster_id] + 2)) - held
+        lacking -= decode_rounds(head.chains[cluster_id].lost_rounds)
+        match_indexes[cluster_id] = lacking.min() - 1 if lacking else held.max()
+    coverage = encode_coverage(reported)
+    if match_indexes:
+        return ArchiveReport(coverage, (ReplicaReport(location, device_index, match_indexes),))
+    return ArchiveReport(coverage) if coverage else None
 
 
-def merge_archive_reports(
-    parts: Sequence[ArchiveReport], own: OwnVersions, head_epoch: int, has_field_links: bool
-) -> ArchiveReport:
-    witness_filter, own_digests, own_coverage = own
-    coverage, digest_sets = None, []
-    locations: tuple[int, ...] = ()
-    for part in parts:
-        if part.witness_filter is not None:
-            witness_filter |= decode_witness_filter(part.witness_filter)
-        if part.witness_digests is not None:
-            digest_sets.append(part.witness_digests)
-        if part.coverage is not None:
-            coverage = merge_coverage(coverage, part.coverage)
-        if part.other_locations:
-            locations = merge_locations(locations, part.other_locations)
-    digests = None
-    if digest_sets or own_digests:
-        digests = merge_digests(digest_sets, own_digests, head_epoch, has_field_links)
-    return ArchiveReport(
-        encode_filter(witness_filter) if witness_filter else None,
-        digests,
-        merge_coverage(coverage, own_coverage),
-        locations,
-    )
+def merge_reports(parts: Sequence[ArchiveReport]) -> ArchiveReport:
+    replicas = {replica.location: replica for part in parts for replica in part.replicas}
+    coverage = reduce(merge_coverage, (part.coverage for part in parts), None)
+    return ArchiveReport(coverage, tuple(replicas.values()))

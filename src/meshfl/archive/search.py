@@ -1,4 +1,4 @@
-"""Finds saved versions on the disks of their witnesses.
+"""Finds saved versions in the nodes' archives.
 
 A request is an echo along the tree. It goes to the root and into each subtree with a holder, and
 the replies merge on the way back. No wave waits for it. The reply tells whether it missed a holder.
@@ -16,13 +16,10 @@ from pyroaring import BitMap
 from meshfl.archive.holder_routes import HolderRoutes
 from meshfl.archive.wire.messages import (
     ArchivedVersion,
-    RestoreReply,
+    SearchReply,
     SearchRequest,
     VersionQuery,
-    WitnessPoll,
 )
-from meshfl.archive.wire.round_coverage import merge_coverage
-from meshfl.archive.witnesses import merge_witnesses, select_polled_devices
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import decode_indexes, encode_indexes
 from meshfl.protocol.tree_view import TreeView
@@ -30,15 +27,14 @@ from meshfl.protocol.tree_view import TreeView
 # A search whose neighbor fails unnoticed never ends. It is evicted by later ones.
 MAX_SEARCH_COUNT = 1024
 # A request is repeated after the time for this many hops, which covers the way to the root of
-# 400,000 devices and back. The timeout then doubles, up to the limit.
+# 400,000 devices and back.
 TIMEOUT_HOP_COUNT = 1000
-MAX_TIMEOUT_SECONDS = 3600.0
 # The first delay after an inconclusive reply, which covers several local repairs.
 RETRY_HOP_COUNT = 100
 
 
 class SearchResponder(Protocol):
-    def answer_request(self, request: SearchRequest) -> RestoreReply:
+    def answer_request(self, request: SearchRequest) -> SearchReply:
         """Return the device's own part of the reply."""
 
     def draw_nonce(self) -> int: ...
@@ -48,8 +44,8 @@ class SearchResponder(Protocol):
 class _Search:
     request: SearchRequest
     pending: set[int]
-    reply: RestoreReply
-    on_reply: Callable[[RestoreReply], None]
+    reply: SearchReply
+    on_reply: Callable[[SearchReply], None]
 
 
 class ArchiveSearch:
@@ -67,9 +63,7 @@ class ArchiveSearch:
         # By the request's nonce.
         self._searches: dict[int, _Search] = {}
 
-    def start_search(
-        self, request: SearchRequest, on_reply: Callable[[RestoreReply], None]
-    ) -> None:
+    def start_search(self, request: SearchRequest, on_reply: Callable[[SearchReply], None]) -> None:
         """Send `request` with a new nonce."""
         request = replace(request, nonce=self._responder.draw_nonce())
         self._forward_request(self._port.index, request, on_reply)
@@ -77,7 +71,7 @@ class ArchiveSearch:
     def handle_request(self, source: int, request: SearchRequest) -> None:
         self._forward_request(source, request, partial(self._port.send, source))
 
-    def handle_reply(self, source: int, reply: RestoreReply) -> None:
+    def handle_reply(self, source: int, reply: SearchReply) -> None:
         search = self._searches.get(reply.nonce)
         if search is not None and source in search.pending:
             search.pending.remove(source)
@@ -88,35 +82,35 @@ class ArchiveSearch:
         """Finish without `neighbor`. The reply then lacks the root, or has missed its holders."""
         self._routes.update_routes()
         for nonce in list(self._searches):
-            self.handle_reply(neighbor, RestoreReply(nonce, ()))
+            self.handle_reply(neighbor, SearchReply(nonce))
 
     def _forward_request(
-        self, source: int, request: SearchRequest, on_reply: Callable[[RestoreReply], None]
+        self, source: int, request: SearchRequest, on_reply: Callable[[SearchReply], None]
     ) -> None:
         if request.nonce in self._searches:
             # The tree changed, and the request has come round a loop.
-            on_reply(RestoreReply(request.nonce, ()))
+            on_reply(SearchReply(request.nonce))
             return
         if len(self._searches) >= MAX_SEARCH_COUNT:
             del self._searches[next(iter(self._searches))]
         tree, routes, index = self._tree, self._routes, self._port.index
         expected = routes.list_expected_holders()
-        if not isinstance(request, VersionQuery) and request.targets:
-            expected &= decode_indexes(request.targets)
-        reached, targets = expected & BitMap([index]), set(routes.by_child)
-        for child in routes.list_excluded_children(request):
-            targets.remove(child)
-            reached |= routes.by_child[child]
+        targets = set(routes.by_child)
+        if not isinstance(request, VersionQuery) and request.supplier is not None:
+            expected &= BitMap([request.supplier])
+            targets = {child for child in targets if request.supplier in routes.by_child[child]}
+        reached = expected & BitMap([index])
+        # The request need not climb above a device that has its supplier below it.
+        is_climbing = isinstance(request, VersionQuery) or not (
+            request.supplier is not None and expected
+        )
         reply = replace(
             self._responder.answer_request(request),
             has_settled_root=routes.is_settled_root(),
             reached=encode_indexes(reached),
             missed=encode_indexes(expected - reached),
         )
-        if isinstance(request, WitnessPoll) and request.hop_count:
-            targets.update(tree.children)
-            request = replace(request, hop_count=request.hop_count - 1)
-        if tree.parent >= 0:
+        if tree.parent >= 0 and is_climbing:
             targets.add(tree.parent)
         targets.discard(source)
         self._searches[request.nonce] = _Search(request, targets, reply, on_reply)
@@ -129,36 +123,24 @@ class ArchiveSearch:
             search.on_reply(search.reply)
 
 
-def _merge_replies(
-    request: SearchRequest, first: RestoreReply, second: RestoreReply
-) -> RestoreReply:
+def _merge_replies(request: SearchRequest, first: SearchReply, second: SearchReply) -> SearchReply:
     by_key = {version.key: version for version in first.versions}
     for version in second.versions:
+        # A node that decided a candidate by its successor knows only itself as a holder.
         known = by_key.get(version.key, version)
-        by_key[version.key] = replace(
-            known,
-            witnesses=merge_witnesses(known.witnesses, version.witnesses),
-            named_witnesses=merge_witnesses(known.named_witnesses, version.named_witnesses),
-        )
+        by_key[version.key] = max(known, version, key=lambda archived: len(archived.witnesses))
     versions = [by_key[key] for key in sorted(by_key)]
-    devices = first.devices + second.devices
-    if isinstance(request, WitnessPoll):
-        devices = select_polled_devices(devices, request.device_ids)
-    elif isinstance(request, VersionQuery):
+    if isinstance(request, VersionQuery):
         versions = _select_newest(versions, request.max_count)
-    else:
-        versions = versions[: request.max_count]
     reached = decode_indexes(first.reached) | decode_indexes(second.reached)
     missed = (decode_indexes(first.missed) | decode_indexes(second.missed)) - reached
-    return RestoreReply(
+    return SearchReply(
         request.nonce,
         tuple(versions),
-        first.has_copies or second.has_copies,
+        max(filter(None, (first.offer, second.offer)), default=None),
         first.has_settled_root or second.has_settled_root,
         encode_indexes(reached),
         encode_indexes(missed),
-        merge_coverage(first.coverage, second.coverage),
-        devices,
     )
 
 

@@ -1,15 +1,12 @@
 """Repeats a VersionQuery until its result omits no version of a connected holder."""
 
 from collections.abc import Callable, Sequence
-from functools import partial
-
-from msgspec.structs import replace
 
 from meshfl.archive.search import RETRY_HOP_COUNT, ArchiveSearch
 from meshfl.archive.wire.messages import (
     QUERY_TIMEOUT_SECONDS,
     ArchivedVersion,
-    RestoreReply,
+    SearchReply,
     VersionQuery,
 )
 from meshfl.protocol.effects import Port
@@ -28,11 +25,11 @@ class VersionLookup:
         """Call `on_found` at most once. No attempt starts after QUERY_TIMEOUT_SECONDS."""
         start_time = self._port.get_time()
 
-        def send_query(attempt: VersionQuery) -> None:
+        def send_query() -> None:
             if self._port.get_time() < start_time + QUERY_TIMEOUT_SECONDS:
-                self._search.start_search(attempt, partial(handle_reply, attempt))
+                self._search.start_search(query, handle_reply)
 
-        def handle_reply(attempt: VersionQuery, reply: RestoreReply) -> None:
+        def handle_reply(reply: SearchReply) -> None:
             versions = tuple(
                 archived
                 for archived in reply.versions
@@ -40,17 +37,16 @@ class VersionLookup:
                 or compute_hash(archived.model) == archived.version.model_hash
             )
             has_all_rounds = _has_all_rounds(query, [found.version for found in versions], head)
-            if has_all_rounds or (reply.is_complete and attempt.includes_copies):
+            if has_all_rounds or reply.is_complete:
                 on_found(versions)
                 return
             # The delay equals the time so far, so it doubles.
             delay_seconds = max(
                 RETRY_HOP_COUNT * self._hop_seconds, self._port.get_time() - start_time
             )
-            retry = partial(send_query, replace(query, includes_copies=True))
-            self._port.call_later(0 if reply.is_complete else delay_seconds, retry)
+            self._port.call_later(delay_seconds, send_query)
 
-        send_query(replace(query, includes_copies=query.cluster_id is None))
+        send_query()
 
 
 def _has_all_rounds(query: VersionQuery, versions: Sequence[Version], head: Epoch) -> bool:

@@ -66,7 +66,7 @@ class Evidence:
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()
         self.saves: EventIndex[Save] = EventIndex()
-        # The newest epoch on a node that reported each. A head may be certified in a later epoch.
+        # The newest epoch on a node that reported each. Up to release 0.4, it may be a later one.
         self.save_epochs: dict[Save, int] = {}
         # Keyed by (epoch hash, ballot, voter status).
         self.voters: dict[tuple[str, Ballot, str], BitMap] = defaultdict(BitMap)

@@ -39,6 +39,14 @@ def run_export(
     all_versions: Annotated[
         bool, typer.Option("--all", help="All versions instead of the newest.")
     ] = False,
+    exports_candidates: Annotated[
+        bool,
+        typer.Option(
+            "--candidates",
+            help="With --data-dir, the candidates whose outcome that disk does not know, instead "
+            "of saved versions.",
+        ),
+    ] = False,
     data_directory: Annotated[
         Path | None,
         typer.Option("--data-dir", help="Read this data directory instead of running nodes."),
@@ -54,12 +62,24 @@ def run_export(
     """List saved versions, or write their models as safetensors files."""
     if bool(data_directory) == bool(state_directory or urls):
         raise InputError("pass either --data-dir DIR, or --state DIR or --url URL")
+    if exports_candidates and not data_directory:
+        raise InputError("--candidates requires --data-dir DIR")
     newest_only = bool(output_path) and not all_versions and version is None
     selection = VersionSelection(cluster_id, version, newest_only)
     source: VersionCatalog | VersionReader
     with ExitStack() as stack:
         if data_directory:
             source = VersionReader(stack.enter_context(open_snapshot(data_directory)))
+            candidates = source.list_candidates(selection)
+            if exports_candidates:
+                export_candidates(candidates, source, output_path, as_json)
+                return
+            if candidates:
+                typer.echo(
+                    f"warning: this data directory has {len(candidates):,} candidates that an "
+                    "epoch which it lacks may have committed; export them with --candidates",
+                    err=True,
+                )
         else:
             source = VersionCatalog(
                 options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
@@ -82,6 +102,22 @@ def run_export(
             write_models(plan_paths(versions, output_path), source.get_model, as_json)
     if gaps:
         raise MeshflError(f"the result is incomplete: {'; '.join(gaps)}; {GAP_REMEDY}")
+
+
+def export_candidates(
+    candidates: list[SavedVersion], reader: VersionReader, output_path: Path | None, as_json: bool
+) -> None:
+    """Several candidates can share a cluster and version, so each file name has the model hash."""
+    if output_path is None:
+        print_versions(candidates, as_json, "candidates")
+        return
+    if not candidates:
+        raise InputError("no candidate matches; omit --candidates to export saved versions")
+    if output_path.suffix.lower() == MODEL_SUFFIX:
+        raise InputError(f"--candidates requires a directory as --output, not {output_path}")
+    names = (f"{quote(c.cluster_id, '')}-v{c.version}-{c.model_hash[:16]}" for c in candidates)
+    paths = (output_path / f"candidate-{name}{MODEL_SUFFIX}" for name in names)
+    write_models(dict(zip(paths, candidates, strict=True)), reader.get_model, as_json)
 
 
 def describe_versions(versions: list[SavedVersion]) -> str:
@@ -129,11 +165,11 @@ def write_models(
         raise StorageError("\n".join([summary, *errors]))
 
 
-def print_versions(versions: list[SavedVersion], as_json: bool) -> None:
+def print_versions(versions: list[SavedVersion], as_json: bool, noun: str = "versions") -> None:
     if as_json:
         options.print_json(versions)
         return
-    print(f"{len(versions):,} versions. Pass --output to write their models.")
+    print(f"{len(versions):,} {noun}. Pass --output to write their models.")
     options.print_table(
         ("Cluster", "Version", "Round", "Model hash", "Known witnesses"),
         [

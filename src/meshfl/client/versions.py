@@ -179,7 +179,7 @@ class VersionCatalog:
         return self._create_gateway().get_fleet_model(saved)
 
     def _is_past_version(self, saved: SavedVersion) -> bool:
-        """Return whether `saved` is no longer a head, so that no wave will announce its save."""
+        """Return whether `saved` is no longer a head, and so is listed even without witnesses."""
         head_versions = {head.cluster_id: head.version for head in self._fleet.clusters}
         return saved.version < head_versions.get(saved.cluster_id, self._fleet.epoch)
 

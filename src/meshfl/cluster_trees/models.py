@@ -37,7 +37,7 @@ class ClusterModelCache(ModelCache):
     def __init__(
         self, port: Port, tree: TreeView, state: DurableState, routes: ModelRoutes
     ) -> None:
-        super().__init__(port, tree, state.models, state.witnessed_hashes)
+        super().__init__(port, tree, state.models)
         self._routes = routes
         # The requests that move to the shared tree only when their timer expires.
         self._timed_hashes: frozenset[bytes] = frozenset()

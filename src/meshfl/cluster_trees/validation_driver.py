@@ -77,7 +77,8 @@ class ClusterValidationDriver(ValidationDriver):
 
         if delegations:
             header = self._runner.build_header(WaveKind.VALIDATION)
-            request = Validation(header, ValidationScope.SAMPLE, (), (), (*delegations.values(),))
+            step, scope = self._number_step, ValidationScope.SAMPLE
+            request = Validation(header, step, scope, (), (), (*delegations.values(),))
             self._runner.run_wave(request, handle_answer)
         else:
             handle_answer(ValidationAnswer())

@@ -1,6 +1,6 @@
 """The paths of a round's sums and models, which the fleet's aggregation mode selects.
 
-Votes, member counts and certification use the shared tree in every mode. This module has the
+Votes and member counts use the shared tree in every mode. This module has the
 interface and the default mode; meshfl.cluster_trees implements the others.
 """
 
@@ -72,7 +72,7 @@ class SharedTreePaths:
         links: Container[int],
         state: DurableState,
     ) -> None:
-        self.models = ModelCache(port, waves.position, state.models, state.witnessed_hashes)
+        self.models = ModelCache(port, waves.position, state.models)
 
     @staticmethod
     def create_validation_task(

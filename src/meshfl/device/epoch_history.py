@@ -5,7 +5,7 @@ from pyroaring import AbstractBitMap
 
 from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.table_updates import select_labeled
-from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose
+from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose, Save
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.policy import MODEL_SETTINGS
 from meshfl.protocol.records import Ballot, Epoch, decode_indexes, encode_indexes
@@ -52,6 +52,16 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
         tuple((name, getattr(settings, name)) for name in setting_names),
         policy.min_version,
     )
+
+
+def describe_saves(epoch: Epoch) -> list[Save]:
+    """A record of release 0.4 or earlier, which a proposer may recover, names no holders."""
+    heads = (entry.head for entry in epoch.record.clusters)
+    return [
+        Save(head.cluster_id, head.version, head.round, head.model_hash.hex(), chain.holders)
+        for head in heads
+        if head.version == epoch.number and (chain := epoch.chains.get(head.cluster_id))
+    ]
 
 
 def describe_decision(

@@ -9,15 +9,15 @@ from typing import Any
 
 from msgspec import DecodeError, Struct
 from msgspec.structs import astuple
-from pyroaring import BitMap64
 
 from meshfl.archive.wire.messages import (
     ArchivedVersion,
     HolderRoute,
-    RestoreReply,
-    RestoreRequest,
-    WitnessPoll,
+    RangeRequest,
+    SearchReply,
 )
+from meshfl.archive.wire.reports import ArchiveReport
+from meshfl.archive.wire.round_coverage import decode_rounds
 from meshfl.clustering.encoding import check_signature
 from meshfl.clustering.partition import decode_record
 from meshfl.clustering.summary import decode_summary
@@ -95,12 +95,9 @@ _CHECKS: dict[type, Callable[[Any], object]] = {
     ForkNotice: _check_fork_notice,
     JoinRetry: lambda retry: [decode_runs(r, MAX_DEVICE_COUNT) for r in retry.joiners.values()],
     HolderRoute: lambda route: decode_indexes(route.holders),
-    RestoreReply: lambda reply: (decode_indexes(reply.reached), decode_indexes(reply.missed)),
-    RestoreRequest: lambda request: (
-        [BitMap64.deserialize(held) for _, held in request.held],
-        decode_indexes(request.targets),
-    ),
-    WitnessPoll: lambda poll: decode_indexes(poll.targets),
+    SearchReply: lambda reply: (decode_indexes(reply.reached), decode_indexes(reply.missed)),
+    RangeRequest: lambda request: list(map(decode_rounds, request.rounds.values())),
+    ArchiveReport: lambda report: list(map(decode_rounds, (report.coverage or {}).values())),
     Signature: lambda message: check_signature(message.signature),
     Survey: lambda survey: survey.summary is None or decode_summary(survey.summary),
     Votes: _check_votes,

@@ -3,15 +3,12 @@
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from meshfl.archive.restoration import Restorer
-from meshfl.archive.wire.messages import Certification
-from meshfl.archive.witnesses import route_certification
+from meshfl.archive.keeper import ArchiveKeeper
 from meshfl.device.aggregation import AggregationPaths
 from meshfl.device.commit_notices import CommitRelay
 from meshfl.device.proposal_parts import ProposalRelay
 from meshfl.device.replica import Replica
 from meshfl.device.tasks.base import WaveTask
-from meshfl.device.tasks.certification import CertificationTask
 from meshfl.device.tasks.choice import ChoiceTask
 from meshfl.device.tasks.sweep import create_sweep_task
 from meshfl.device.tasks.voting import CensusTask, ProposeTask, VotingTask
@@ -40,7 +37,7 @@ class WaveParticipant:
         "_child_voters",
         "_commit_relay",
         "_device_id",
-        "_holder_children",
+        "_keeper",
         "_membership",
         "_models",
         "_paths",
@@ -48,7 +45,6 @@ class WaveParticipant:
         "_port",
         "_proposal_relay",
         "_replica",
-        "_restorer",
         "_surveyor",
         "_training",
         "_tree",
@@ -69,7 +65,7 @@ class WaveParticipant:
         membership: Membership,
         edges: SimilarityEdges,
         paths: AggregationPaths,
-        restorer: Restorer,
+        keeper: ArchiveKeeper,
         commit_relay: CommitRelay,
     ) -> None:
         self._device_id = device_id
@@ -82,7 +78,7 @@ class WaveParticipant:
         self._surveyor = Surveyor(device_id, membership, edges)
         self._paths = paths
         self._models = models = paths.models
-        self._restorer = restorer
+        self._keeper = keeper
         self._commit_relay = commit_relay
         self.trainer = Trainer(
             port, waves.position, models, platform, edges.list_peers, self.resume_task
@@ -93,9 +89,8 @@ class WaveParticipant:
         self._child_voters: tuple[tuple[int, bytes], ...] = ()
         # Set between the first part of a proposal and the last.
         self._proposal_relay: ProposalRelay | None = None
-        # Where the newest collect wave found members, and the validations since then holders.
+        # Where the newest collect wave found members.
         self._training = _NO_TRAINING
-        self._holder_children: dict[str, int] = {}
         # From the newest propose wave.
         self.stall_reasons: dict[int, str] = {}
 
@@ -124,10 +119,10 @@ class WaveParticipant:
             device_id=self._device_id,
             trainer=self.trainer,
             surveyor=self._surveyor,
-            restorer=self._restorer,
+            keeper=self._keeper,
             platform=self._platform,
         )
-        self._training, self._holder_children = task.training, {}
+        self._training = task.training
         self._start_task(source, task)
 
     def handle_choice(self, source: int, request: ChoiceRequest) -> None:
@@ -155,7 +150,6 @@ class WaveParticipant:
             models=self._models,
             device_id=self._device_id,
             platform=self._platform,
-            holder_children=self._holder_children,
         )
         self._start_task(source, task, routes)
 
@@ -198,9 +192,7 @@ class WaveParticipant:
                 self._replica.freshness.handle_marker_list(request.marker_list)
             if request.health is not None:
                 self._port.record_health(request.health, request.header.head_epoch)
-            self._restorer.handle_proposal(
-                request.lacking_witnesses, request.witness_filter, request.header.head_epoch
-            )
+            self._keeper.handle_proposal(request.header.head_epoch)
             create_task: Callable[..., ProposeTask] = ProposeTask
             if self._port.has_field_links:
                 create_task = create_sweep_task
@@ -213,26 +205,17 @@ class WaveParticipant:
             )
             self._start_task(source, task, relay=relay)
 
-    def handle_certification(self, source: int, request: Certification) -> None:
-        if not self._tree.admit_wave(source, request.header):
-            return
-        task = CertificationTask(
-            archive=self._platform.archive,
-            request=request,
-            port=self._port,
-            waves=self._waves,
-            replica=self._replica,
-            models=self._models,
-            device_id=self._device_id,
-            location=self._platform.location,
-        )
-        children, header = self._waves.children, request.header
-        routes = dict(route_certification(request, children, self._holder_children))
-        self._start_task(source, task, routes.items())
-        if task.needs_commit_notice():
-            notice = round_messages.CommitNotice(header.head_epoch, header.head_hash)
-            unrouted = [child for child in children if child not in routes]
-            self._commit_relay.forward_notice(notice, unrouted)
+    def spread_commit(self) -> None:
+        """Call at the root after it has decided its head.
+
+        On stream links, only members that have a model wait for the next wave's header.
+        """
+        epoch = self._replica.head
+        heads = (entry.head for entry in epoch.record.clusters)
+        has_first_model = any(head.version == epoch.number and head.round == 1 for head in heads)
+        if self._port.has_field_links or has_first_model:
+            notice = round_messages.CommitNotice(epoch.number, epoch.hash)
+            self.handle_commit_notice(self._waves.position.parent, notice)
 
     def handle_commit_notice(self, source: int, notice: round_messages.CommitNotice) -> None:
         if source == self._waves.position.parent:
@@ -254,8 +237,7 @@ class WaveParticipant:
         models.pushed_mask = 0
         if models.deferred_batches is not None and type(request) is not Propose:
             models.send_deferred_pushes()
-        if type(request) is not Certification:
-            self._commit_relay.start_wave(is_proposal=type(request) is Propose)
+        self._commit_relay.start_wave(is_proposal=type(request) is Propose)
         if models.requests:
             models.repeat_requests()
         self._waves.open_wave(request, task, routes, relay.send_proposal if relay else None)
@@ -295,7 +277,6 @@ WAVE_HANDLERS: dict[type, Callable[[WaveParticipant, int, Any], None]] = {
     Validation: WaveParticipant.handle_validation,
     Propose: WaveParticipant.handle_propose,
     round_messages.ProposalPart: WaveParticipant.handle_proposal_part,
-    Certification: WaveParticipant.handle_certification,
     round_messages.CommitNotice: WaveParticipant.handle_commit_notice,
     round_messages.HandOver: WaveParticipant.handle_hand_over,
 }

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from meshfl.archive import layout
-from meshfl.archive.witness_archive import WitnessArchive
+from meshfl.archive.node_archive import NodeArchive
 from meshfl.consensus.seals import Seal
 from meshfl.host.disk_health import DiskHealth
 from meshfl.protocol.durable import DurableState
@@ -41,10 +41,11 @@ class Write:
 
 
 class GroupCommit:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, location: int = 0, device_id: str = "") -> None:
+        """The other arguments are those of NodeArchive."""
         self._durable, self._sequences = layout.read_states(store)
         self._blob_keys = {key for key, _ in store.scan_prefix(layout.PART_PREFIX)}
-        self.archive = WitnessArchive(store)
+        self.archive = NodeArchive(store, location, device_id)
         self._queued: dict[int, DurableState] = {}
         # By device, the state of its newest wipe.
         self._empty_states: dict[int, DurableState] = {}
@@ -112,19 +113,19 @@ class GroupCommit:
             return None
         states, self._queued = self._queued, {}
         groups = group_devices(states)
+        # Several devices share the cost of further copies. A field device cannot afford it.
+        has_several_devices = max(len(self._durable), len(states)) > 1
         for state in self._superseded | groups:
-            self.archive.count_announcement(state)
+            self.archive.add_commit(state, keeps_all=has_several_devices)
         is_snapshot = len(self._sequences) >= SNAPSHOT_INTERVAL
         rows = group_devices(self._durable | states) if is_snapshot else groups
         blobs: dict[bytes, bytes] = {}
-        # Several devices share the cost of a complete chain. A field device cannot afford it.
-        has_several_devices = max(len(self._durable), len(states)) > 1
-        state_blobs = [
-            layout.list_blobs(state, archives_all_heads=has_several_devices)
-            for state in self._superseded | rows
-        ]
-        for blob_rows in state_blobs:
-            blobs |= blob_rows
+        for state in rows:
+            heads = (entry.head for entry in state.head.record.clusters)
+            archived_hashes = {
+                head.model_hash for head in heads if self.archive.is_newest_saved(head)
+            }
+            blobs |= layout.list_blobs(state, archived_hashes)
         self._superseded = {}
         batch: dict[bytes, bytes | None] = {
             key: blobs[key] for key in sorted(blobs.keys() - self._blob_keys)
@@ -142,8 +143,7 @@ class GroupCommit:
         sequences = [sequence] if is_snapshot else [*self._sequences, sequence]
         self._in_flight = Write(states, groups, self._blob_keys | blobs.keys(), sequences, seal)
         self.health.start_write(now)
-        self.archive.extend_batch(batch, state_blobs)
-        return batch
+        return batch | self.archive.take_rows()
 
     def complete_write(self, succeeded: bool, now: float) -> Write:
         write, self._in_flight = self._in_flight, None

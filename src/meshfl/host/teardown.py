@@ -18,7 +18,7 @@ def release_device(device: Device) -> None:
         device.tree,
         device.waves,
         device.replica,
-        device.restorer,
+        device.keeper,
         device.participant,
         device.chain,
         device,

@@ -11,7 +11,6 @@ from collections.abc import Callable
 from enum import StrEnum
 from functools import partial
 
-from meshfl.archive.wire.reports import CertificationAnswer, SavedHeads
 from meshfl.consensus.quorum import NO_DEVICES, count_votes
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.tree import Tree
@@ -31,7 +30,6 @@ class WaveKind(StrEnum):
     COLLECT = "collect"
     CHOICE = "choice"
     VALIDATION = "trial"
-    SAVE = "save-trial"
     WIDE_VALIDATION = "wide-trial"
     PROPOSE = "propose"
 
@@ -42,7 +40,6 @@ INITIAL_TIMEOUT_SECONDS = {
     WaveKind.COLLECT: 30.0,
     WaveKind.CHOICE: 10.0,
     WaveKind.VALIDATION: 10.0,
-    WaveKind.SAVE: 10.0,
     WaveKind.WIDE_VALIDATION: 10.0,
     WaveKind.PROPOSE: 5.0,
 }
@@ -65,8 +62,6 @@ AWAITED_VOTE_SHARE = 0.1
 def _count_replies(answer: Answer) -> int:
     if isinstance(answer, ValidationAnswer):
         return len({witness.device_id for result in answer.results for witness in result.witnesses})
-    if isinstance(answer, CertificationAnswer):
-        return len({witness.device_id for _, witness in answer.witnesses})
     return len(count_votes(answer.votes.voters, NO_DEVICES).present) if answer.votes else 0
 
 
@@ -116,9 +111,7 @@ class WaveRunner:
         self._step += 1
         self._on_answer = None
 
-    def build_header(
-        self, kind: WaveKind, saved: SavedHeads | None = None, census_plan: CensusPlan | None = None
-    ) -> WaveHeader:
+    def build_header(self, kind: WaveKind, census_plan: CensusPlan | None = None) -> WaveHeader:
         """Return the header for the next call of run_wave."""
         if kind is self._kind is WaveKind.WIDE_VALIDATION:
             # Even all members together had too few durable copies.
@@ -135,7 +128,6 @@ class WaveRunner:
             math.ceil(self.round_seconds),
             head.number,
             head.hash,
-            saved,
             tree.shortfall,
             census_plan,
             head.record.level,
@@ -167,9 +159,7 @@ class WaveRunner:
         # The limit keeps a clock jump from postponing the next flush by hours.
         delay_seconds = min(elapsed_seconds, TIMEOUT_MARGIN * self._compute_initial_timeout())
         self.schedule_step(max(MIN_TIMEOUT_SECONDS, delay_seconds), self.flush_wave)
-        head = self.get_head()
-        base_hash = head.record.parent_hash if self._kind is WaveKind.SAVE else head.hash
-        awaits_writes = base_hash == self._slow_head_hash
+        awaits_writes = self.get_head().hash == self._slow_head_hash
         self._waves.flush_wave(Flush(self._waves.wave_id, awaits_writes=awaits_writes))
 
     def await_slow_writes(self) -> bool:

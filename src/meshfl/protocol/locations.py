@@ -7,14 +7,10 @@ the number of its domain, as a field device does, is that number, which keeps it
 from collections.abc import Iterable
 from functools import lru_cache
 
-from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.wire import MAX_DOMAIN_COUNT
 
 _DOMAIN_MODULUS = 1 << 32
 
-# The numbers of nodes and of failure domains, each up to WITNESS_COUNT.
-LocationCounts = tuple[int, int]
-MAX_LOCATION_COUNTS = WITNESS_COUNT, WITNESS_COUNT
 # A version on this many nodes survives the replacement of any one disk.
 SAFE_NODE_COUNT = 2
 
@@ -39,11 +35,6 @@ def select_locations(locations: Iterable[int], max_count: int) -> tuple[int, ...
     for location in distinct:
         by_domain.setdefault(location % _DOMAIN_MODULUS, location)
     return tuple(dict.fromkeys((*by_domain.values(), *distinct)))[:max_count]
-
-
-def count_locations(locations: Iterable[int]) -> LocationCounts:
-    selected = select_locations(locations, WITNESS_COUNT)
-    return len(selected), len(list_domains(selected))
 
 
 @lru_cache(maxsize=4096)

@@ -1,6 +1,6 @@
 """The models that a device holds, and their transfer along the tree."""
 
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import Protocol
 
 from meshfl.protocol.effects import Port
@@ -14,7 +14,6 @@ from meshfl.rounds.model_deltas import apply_delta, build_transfer
 MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
 # The models of a taller subtree often exceed one packet, and would delay the commit at every hop.
 MAX_DEFERRED_HEIGHT = 1
-_NO_HASHES: frozenset[bytes] = frozenset()
 
 _Batch = tuple[tuple[int, ModelTransfer], ...]
 
@@ -35,24 +34,14 @@ class ModelCache:
         "pinned",
         "pushed_mask",
         "requests",
-        "witnessed_hashes",
     )
 
-    def __init__(
-        self,
-        port: Port,
-        tree: TreeView,
-        models: frozenset[Model],
-        witnessed_hashes: frozenset[bytes] | None = None,
-    ) -> None:
+    def __init__(self, port: Port, tree: TreeView, models: frozenset[Model]) -> None:
         self._port = port
         self._tree = tree
         self.models = {model.hash: model for model in sorted(models, key=lambda m: m.hash)}
         # The models that this device stores. Others that it only relays stay in memory.
         self.pinned = models
-        # Those for which it was named a witness, and so must keep for good.
-        hashes = frozenset(self.models) if witnessed_hashes is None else witnessed_hashes
-        self.witnessed_hashes = hashes or _NO_HASHES
         # For each hash requested from the parent, the waiting neighbors and their bases' hashes.
         self.requests: dict[bytes, dict[int, bytes]] = {}
         # Clusters whose model was forwarded to the children in the current wave.
@@ -76,7 +65,6 @@ class ModelCache:
                 del self.models[model_hash]
         if self.pinned:
             self.pinned = self.pinned.intersection(self.models.values())
-            self.witnessed_hashes = self.witnessed_hashes.intersection(epoch.model_masks)
         self._recipients.clear()
 
     def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
@@ -94,10 +82,6 @@ class ModelCache:
 
     def pin_models(self, model_hashes: Iterable[bytes]) -> None:
         self.pinned = self.pinned.union(filter(None, map(self.models.get, model_hashes)))
-
-    def witness_models(self, model_hashes: Collection[bytes]) -> None:
-        self.pin_models(model_hashes)
-        self.witnessed_hashes |= self.models.keys() & model_hashes
 
     def push_models(self, models: Iterable[tuple[int, ModelTransfer]]) -> None:
         """Add `models`, and send each child those whose cluster mask overlaps its subtree's.

@@ -15,7 +15,7 @@ from meshfl.archive.wire.reports import Witness
 from meshfl.archive.witnesses import has_enough_witnesses
 from meshfl.protocol.answers import ValidationResult
 from meshfl.protocol.history import Candidate
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, compute_hash
+from meshfl.protocol.records import ClusterEntry, compute_hash
 from meshfl.protocol.round_messages import ValidationGroup, ValidationScope
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
@@ -54,6 +54,8 @@ class RoundOutcome(NamedTuple):
     selections: Selections
     # By cluster index, CandidateSet.has_failed where it is known.
     failures: Mapping[int, bool]
+    # By cluster identifier, the devices that have stored each selection.
+    holders: Mapping[str, tuple[Witness, ...]]
 
 
 @dataclass
@@ -101,11 +103,11 @@ class CandidateSet:
         member_count = self.total.member_count
         has_close_choice = len(self.candidates) > 1 and member_count < LARGE_CLUSTER_SIZE
         quota = BLEND_SAMPLE_SIZE if has_close_choice else SAMPLE_SIZE
-        quota = min(growth * (quota if self.candidates else 2 * WITNESS_COUNT), MAX_DEVICE_COUNT)
+        quota = min(growth * quota, MAX_DEVICE_COUNT)
         reached_count = (
             min(quota, member_count) if scope == ValidationScope.SAMPLE else member_count
         )
-        stride = max(1, reached_count // (2 * BLEND_SAMPLE_SIZE)) if self.candidates else 0
+        stride = max(1, reached_count // (2 * BLEND_SAMPLE_SIZE))
         return ValidationGroup(self.cluster_index, quota, model_hashes, stride)
 
     def add_result(self, result: ValidationResult, locations: tuple[int, ...]) -> None:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from meshfl.consensus.events import ProposeRecord
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import Epoch, Version, compute_hash
+from meshfl.protocol.records import Epoch, compute_hash
 from meshfl.rounds.sampling import compute_training_stride
 from meshfl.rounds.selection import RoundOutcome
 from meshfl.rounds.wire.reports import ClusterSum
@@ -35,9 +35,7 @@ def plan_versions(
         entries[index] = replace(entries[index], failure_count=failure_count)
     for index, (model, validation_loss, best_hash) in outcome.selections.items():
         parent = entries[index].head
-        version = Version(
-            parent.cluster_id, number, parent.round + 1, compute_hash(model), parent.record_hash
-        )
+        version = parent.build_successor(number, compute_hash(model))
         if policy.get_rollback(parent.cluster_id) != record.policy.get_rollback(parent.cluster_id):
             # Validation must not restore the model that the operator has just replaced.
             best_hash = b""

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from meshfl.admin.placement import format_node_name
-from meshfl.archive.layout import list_versions, read_model
+from meshfl.archive.layout import list_candidates, list_versions, read_model
 from meshfl.protocol.history import Entry, Propose, Provision, Save
 from meshfl.protocol.records import compute_hash
 from meshfl.simulator.disk import DiskImage
@@ -37,7 +37,7 @@ class DurabilityCheck:
             key = save.cluster_id, save.version, save.model_hash
             for witness in save.witnesses:
                 node = self._device_nodes[witness]
-                # The witness acknowledged the version between its proposal and the save.
+                # The witness acknowledged the version between the collect wave and the proposal.
                 first = sum(time <= self._proposal_times[save.version] for time, _ in disks[node])
                 held = (
                     versions for time, versions in disks[node][first - 1 :] if time <= save_time
@@ -59,8 +59,11 @@ class DurabilityCheck:
 
 def _list_intact_versions(image: DiskImage) -> set[VersionKey]:
     store = MemoryStore(image.rows)
+    # A holder that has not seen the commit has the version as a candidate.
+    models = {stored.version: b"" for stored in list_versions(store)}
+    models |= {candidate.version: candidate.model for candidate in list_candidates(store)}
     return {
         (version.cluster_id, version.version, version.model_hash.hex())
-        for version in (stored.version for stored in list_versions(store))
-        if compute_hash(read_model(store, version.model_hash) or b"") == version.model_hash
+        for version, model in models.items()
+        if compute_hash(model or read_model(store, version.model_hash) or b"") == version.model_hash
     }

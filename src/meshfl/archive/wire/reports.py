@@ -1,36 +1,27 @@
-"""The archive part of a collect answer, and the answer to a certification wave."""
+"""The archive's parts of the answers to collect and validation waves."""
 
 from meshfl.archive.wire.round_coverage import RoundCoverage
-from meshfl.archive.wire.witness_digests import DigestSet
-from meshfl.protocol.wire import ClusterIndex, Count, WireStruct
-
-
-class SavedHeads(WireStruct, frozen=True, cache_hash=True):
-    """By cluster index, the devices that durably hold the head's model and commit."""
-
-    witnesses: tuple[tuple[ClusterIndex, tuple[str, ...]], ...]
-    # The device index of each identifier in `witnesses`, in the same order.
-    indexes: tuple[Count, ...] = ()
+from meshfl.protocol.wire import Count, WireStruct
 
 
 class Witness(WireStruct, frozen=True):
+    """A device that has stored a validation's candidates, and so can be named a holder."""
+
     device_id: str
     # See protocol.locations.
     location: int
     is_member: bool
-    index: Count = 0
 
 
-class CertificationAnswer(WireStruct, frozen=True, tag=5):
-    witnesses: tuple[tuple[ClusterIndex, Witness], ...] = ()
+class ReplicaReport(WireStruct, frozen=True):
+    location: int
+    device_index: Count
+    # By cluster, the round up to which the replica lacks none.
+    match_indexes: dict[str, Count]
 
 
 class ArchiveReport(WireStruct, frozen=True):
-    """Merged by meshfl.archive.reports.merge_archive_reports."""
+    """See meshfl.archive.reports."""
 
-    # The witnesses of the versions that these devices witness; see witness_filter.
-    witness_filter: bytes | None = None
-    witness_digests: DigestSet | None = None
     coverage: RoundCoverage | None = None
-    # The first few locations of the devices that are not voters or have another head.
-    other_locations: tuple[int, ...] = ()
+    replicas: tuple[ReplicaReport, ...] = ()

@@ -1,15 +1,28 @@
 """The task of the validation wave: fetch the models, store them, and score the own cluster's."""
 
+from functools import lru_cache
+from itertools import chain
+
 from meshfl.archive.wire.reports import Witness
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
 from meshfl.membership.membership import Membership
 from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult
 from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import ScoreJob
-from meshfl.protocol.round_messages import Validation
+from meshfl.protocol.records import Epoch, Version
+from meshfl.protocol.round_messages import Validation, ValidationGroup
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 from meshfl.protocol.workload import JobError, Platform
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.validation import merge_validation_results
+
+
+@lru_cache(maxsize=4 * MAX_CLUSTER_COUNT)
+def _list_successors(
+    epoch: Epoch, number_step: int, cluster_index: int, model_hashes: tuple[bytes, ...]
+) -> tuple[Version, ...]:
+    parent, number = epoch.record.clusters[cluster_index].head, epoch.number + number_step
+    return tuple(parent.build_successor(number, model_hash) for model_hash in model_hashes)
 
 
 class ValidationTask(WaveTask[Validation], kw_only=True):
@@ -17,8 +30,6 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
     models: ModelCache
     device_id: str
     platform: Platform
-    # The task adds the child that reported each possible witness.
-    holder_children: dict[str, int]
     is_scoring: bool = False
     losses: tuple[float, ...] | JobError | None = None
     results: tuple[ValidationResult, ...] = ()
@@ -27,12 +38,10 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
         if type(answer) is not ValidationAnswer:
             raise self._build_type_error(answer)
         self.results += answer.results
-        for result in answer.results:
-            for witness in result.witnesses:
-                self.holder_children[witness.device_id] = child
 
     def take_final_answers(self) -> tuple[ValidationAnswer]:
-        is_current = self.replica.durable.head.hash == self.request.header.head_hash
+        head_hash = self.request.header.head_hash
+        is_current = self.replica.durable.head.hash == self.replica.head.hash == head_hash
         if self.state in ANSWERING_STATES and is_current:
             self._add_own_results()
         self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
@@ -54,8 +63,20 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
                 if self.is_scoring:
                     self._follow_policy()
                     self.port.compute(ScoreJob(scored), self._handle_losses)
+        if replica.head.hash == self.request.header.head_hash:
+            for version in chain.from_iterable(map(self._list_versions, groups)):
+                if model := models.models.get(version.model_hash):
+                    self.platform.archive.add_candidate(
+                        replica.head, version, model, self.device_id
+                    )
         replica.persist_state()
         return True
+
+    def _list_versions(self, group: ValidationGroup) -> tuple[Version, ...]:
+        """Return the versions that the next record may make of the models of `group`."""
+        return _list_successors(
+            self.replica.head, self.request.number_step, group.cluster_index, group.model_hashes
+        )
 
     def _follow_policy(self) -> None:
         """The host does so once the head is durable, which a validation does not wait for."""
@@ -72,17 +93,18 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
             self.resume()
 
     def _add_own_results(self) -> None:
-        durable = self.replica.durable
+        durable, archive = self.replica.durable, self.platform.archive
         stored = {model.hash for model in durable.models}
         own_index = durable.head.cluster_indexes.get(self.replica.get_voting_cluster() or "")
         for group in self.request.groups:
-            if stored.issuperset(group.model_hashes):
+            is_stored = stored.issuperset(group.model_hashes)
+            if is_stored and all(map(archive.is_candidate_durable, self._list_versions(group))):
                 is_member = group.cluster_index == own_index
                 outcome = self.losses if is_member else None
                 losses = outcome if isinstance(outcome, tuple) else ()
                 result = ValidationResult(
                     group.cluster_index,
-                    (Witness(self.device_id, self.platform.location, is_member, self.port.index),),
+                    (Witness(self.device_id, self.platform.location, is_member),),
                     scored_count=int(bool(losses)),
                     loss_sums=losses,
                     failed_count=int(isinstance(outcome, JobError)),

@@ -69,7 +69,7 @@ class VersionHandlers:
         if query.newest_only:
             newest = [
                 saved
-                for cluster_id in self._node.host.archive.index.list_cluster_ids()
+                for cluster_id in list(self._node.host.archive.rounds)
                 if query.cluster_id in (None, cluster_id)
                 async for page in iterate_version_pages(
                     store, gate, msgspec.structs.replace(query, cluster_id=cluster_id, limit=1)
@@ -132,7 +132,7 @@ class VersionHandlers:
             async with asyncio.timeout(QUERY_TIMEOUT_SECONDS), semaphore:
                 if (device := self._node.host.find_current_device()) is None:
                     raise web.HTTPServiceUnavailable(text="no device of this node is running")
-                lookup = device.restorer.create_lookup()
+                lookup = device.keeper.create_lookup()
                 lookup.find_versions(query, device.get_head(), results.put_nowait)
                 self._node.driver.schedule_slice()
                 return await results.get()

@@ -7,7 +7,13 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from meshfl.archive.layout import StoredVersion, list_versions, read_model, read_newest_epoch
+from meshfl.archive.layout import (
+    StoredVersion,
+    list_candidates,
+    list_versions,
+    read_model,
+    read_newest_epoch,
+)
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionListing, VersionSelection
 from meshfl.errors import CorruptStoreError, InputError, StorageError
@@ -47,12 +53,10 @@ class VersionReader:
 
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._candidates = list_candidates(store)
 
     def find_versions(self, selection: VersionSelection) -> VersionListing:
-        """Include versions without witnesses: a witness can fail before it learns of the others.
-
-        One disk need not hold a whole chain, so its gaps are only warnings.
-        """
+        """One disk need not hold a whole chain, so its gaps are only warnings."""
         found = list(map(build_saved_version, list_versions(self._store)))
         heads: dict[str, SavedVersion | Version] = {saved.cluster_id: saved for saved in found}
         gaps: list[str] = []
@@ -64,9 +68,22 @@ class VersionReader:
         warnings = [f"in this data directory, {gap}" for gap in gaps]
         return VersionListing(selection.select_versions(found), [], warnings)
 
+    def list_candidates(self, selection: VersionSelection) -> list[SavedVersion]:
+        """Return the undecided candidates. An epoch that this disk lacks may have committed one."""
+        versions = (candidate.version for candidate in self._candidates)
+        return [
+            build_saved_version(StoredVersion(version, ()))
+            for version in sorted(versions, key=lambda v: (v.version, v.cluster_id, v.model_hash))
+            if selection.cluster_id in (None, version.cluster_id)
+            and selection.version in (None, version.version)
+        ]
+
     def get_model(self, saved: SavedVersion) -> bytes:
         model_hash = saved.model_hash
-        model = read_model(self._store, bytes.fromhex(model_hash))
+        models = (c.model for c in self._candidates if c.version.model_hash.hex() == model_hash)
+        model = next(filter(None, models), None) or read_model(
+            self._store, bytes.fromhex(model_hash)
+        )
         if model is None or compute_hash(model).hex() != model_hash:
             raise StorageError(
                 f"model {model_hash} is missing or damaged here; "

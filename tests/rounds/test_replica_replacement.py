@@ -1,29 +1,25 @@
 """A saved version stays on enough nodes, and readiness tells when the next disk may be replaced."""
 
 from dataclasses import replace
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from pyroaring import BitMap
 
-from meshfl.archive import witness_succession
-from meshfl.archive.layout import INDEX_PREFIX, encode_version
-from meshfl.archive.wire.messages import ArchivedVersion, PolledDevice, RestoreReply
+from meshfl.archive.replica_plan import MAX_ABSENCE_COUNT
 from meshfl.archive.wire.round_coverage import encode_coverage, list_final_rounds
-from meshfl.archive.wire.witness_filter import may_contain
-from meshfl.archive.witness_archive import WitnessArchive
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.protocol.policy import SetFrozen, SetSettings
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
-from meshfl.simulator.store import MemoryStore
 from tests.rounds.support import (
     find_nodes,
+    is_fleet_ready,
     list_held_versions,
     list_missing_copies,
+    list_replica_nodes,
     list_saves,
     restart_node,
     revoke_devices,
@@ -76,9 +72,8 @@ def test_witnesses_span_the_nodes_within_failure_domains(node_count, nodes_per_d
     ],
 )
 def test_versions_survive_disk_replacements_after_their_witnesses_were_revoked(
-    monkeypatch, fleet, profile, kept_count, is_frozen
+    fleet, profile, kept_count, is_frozen
 ):
-    monkeypatch.setattr("meshfl.archive.witness_archive.SUCCESSOR_BATCH_SIZE", 2)
     with start_simulation(fleet, profile) as simulation:
         run_to_round(simulation, 3)
         simulation.issue_directive(0, SetFrozen(is_frozen))
@@ -97,7 +92,7 @@ def test_versions_survive_disk_replacements_after_their_witnesses_were_revoked(
     check_promises(simulation)
 
 
-def test_a_witness_that_was_down_during_the_revocations_names_successors():
+def test_a_witness_that_was_down_during_the_revocations_supplies_the_new_replicas():
     with start_simulation(ONE_DEVICE_NODES) as simulation:
         run_to_round(simulation, 5)
         saves = list_saves(simulation, 4)
@@ -114,7 +109,7 @@ def test_a_witness_that_was_down_during_the_revocations_names_successors():
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
 @pytest.mark.parametrize("backup_round", [5, 14])
-def test_a_successor_that_is_restored_from_an_earlier_backup_fetches_its_versions(
+def test_a_new_replica_that_is_restored_from_an_earlier_backup_fetches_its_versions(
     profile, backup_round
 ):
     with start_simulation(ONE_DEVICE_NODES, profile) as simulation:
@@ -129,19 +124,11 @@ def test_a_successor_that_is_restored_from_an_earlier_backup_fetches_its_version
         hosts = simulation.get_hosts()
         other_nodes = set(range(9)) - set(find_nodes(simulation, saves[0].witnesses))
         successor = next(
-            node for node in other_nodes if 1 in hosts[node].archive.index.rounds.get("c1", ())
+            node for node in other_nodes if 1 in hosts[node].archive.rounds.get("c1", ())
         )
         restart_node(simulation, successor, "old", 1)
         run_until_ready(simulation, successor)
     assert list_lost_versions(simulation, saves, [successor]) == set()
-
-
-def test_the_recent_witness_filter_has_a_new_successor_of_an_old_version():
-    version = ArchivedVersion(Version("c1", 1, 1, compute_hash(b"m")), tuple("abc"), 0.5, b"m")
-    archive = WitnessArchive(MemoryStore(encode_version(version)))
-    archive.name_successors(archive.list_groups()[0], ["d"])
-    assert may_contain(archive.build_witness_filter("a", 100), "d", recent_only=True)
-    assert not may_contain(archive.build_witness_filter("a", 200), "d", recent_only=True)
 
 
 def plan_fleet_with_majority_node(node_count, nodes_per_domain, seed=0):
@@ -222,7 +209,7 @@ def test_a_node_is_unready_while_the_last_unrevoked_witness_is_cut_off(profile, 
             lambda: any(len(host.newest_epoch.roster) == 7 for host in connected), 2000
         )
         assert not simulation.run_until(
-            lambda: not any(host.count_restoring_devices() for host in connected), 30
+            lambda: not any(host.is_restoring() for host in connected), 30
         )
         simulation.apply_action(SetCuts(frozenset()))
         replace_disks(simulation, [kept_node, *hosts.keys() - {kept_node}], 300)
@@ -241,7 +228,7 @@ def test_a_node_is_unready_for_a_cut_off_witness_while_the_fleet_has_no_proposer
         cut_off_nodes(simulation, {kept_node})
         revoke_devices(simulation, device_ids.values())
         connected = hosts.keys() - {kept_node, *device_ids}
-        assert any(hosts[node].count_restoring_devices() for node in connected)
+        assert any(hosts[node].is_restoring() for node in connected)
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
@@ -258,7 +245,7 @@ def test_some_node_is_unready_for_a_cut_off_witness_through_a_failover(profile, 
         hosts = {n: h for n, h in simulation.get_hosts().items() if h.specs and n != kept_node}
 
         def is_fleet_ready():
-            return not any(host.count_restoring_devices() for host in hosts.values())
+            return not any(host.is_restoring() for host in hosts.values())
 
         assert not is_fleet_ready() and not simulation.run_until(is_fleet_ready, 2000)
         # The remaining 5 of 11 voters have no quorum, and so no proposer.
@@ -278,60 +265,13 @@ def test_readiness_after_a_revocation_does_not_wait_for_the_round_interval(profi
         simulation.issue_directive(0, SetFrozen(is_frozen))
         simulation.run_for(200)
         hosts = simulation.get_hosts()
-        revoked_node, absent_node, *_ = (n for n in hosts if hosts[n].archive.is_empty())
+        revoked_node, absent_node, *_ = (n for n in hosts if not hosts[n].archive.rounds)
         cut_off_nodes(simulation, {absent_node})
         revoke_devices(simulation, [spec.device_id for spec in hosts[revoked_node].specs.values()])
         simulation.run_for(20)
         simulation.apply_action(SetCuts(frozenset()))
         for node in hosts.keys() - {revoked_node}:
             run_until_ready(simulation, node, timeout_seconds=120)
-
-
-@pytest.mark.parametrize("index_format", [None, b"2"])
-@pytest.mark.parametrize("prefixes", [(b"host/model/",), (b"host/model/", b"host/version/")])
-def test_an_earlier_index_stops_claiming_versions_that_the_store_lacks(index_format, prefixes):
-    lost, kept = (
-        ArchivedVersion(Version("c1", n, n, compute_hash(model)), tuple("abc"), 0.5, model)
-        for n, model in ((1, b"lost"), (2, b"kept"))
-    )
-    store = MemoryStore(encode_version(lost) | encode_version(kept))
-
-    def reopen_archive(archive):
-        archive.extend_batch(batch := {}, ())
-        store.write_batch(batch)
-        return WitnessArchive(store)
-
-    complete_digests = reopen_archive(WitnessArchive(store)).build_digests("a", 9)
-    dropped_keys = [key for key in encode_version(lost) if key.startswith(prefixes)]
-    store.write_batch(dict.fromkeys(dropped_keys) | {INDEX_PREFIX: index_format})
-    archive = reopen_archive(WitnessArchive(store))
-    expected = WitnessArchive(MemoryStore(encode_version(kept)))
-    assert archive.build_digests("a", 9) == expected.build_digests("a", 9) != complete_digests
-    assert archive.index.rounds == {"c1": BitMap([2])}
-    archive.add_versions([lost])
-    assert reopen_archive(archive).build_digests("a", 9) == complete_digests
-
-
-def test_a_late_poll_of_a_former_custodian_does_not_make_the_node_unready():
-    version = ArchivedVersion(Version("c1", 1, 1, compute_hash(b"m")), tuple("abc"), 0.5, b"m")
-    archive, revoked, search = (
-        WitnessArchive(MemoryStore(encode_version(version))),
-        BitMap(),
-        Mock(),
-    )
-    archive.claim_custody("a", 1)
-    port = Mock(index=0, has_field_links=False, get_revoked_devices=lambda: revoked)
-    for index in (8, 9):
-        revoked.add(index)
-        platform = Mock(archive=archive, hop_seconds=0.002)
-        witness_succession.WitnessSuccession(
-            port, platform, search, lambda: True, Mock()
-        ).check_revocations()
-    assert archive.may_lack_copies(revoked)
-    devices = tuple(PolledDevice(name, i, i, True, False) for i, name in enumerate("abc"))
-    for call in search.start_search.call_args_list[::-1]:
-        call.args[1](RestoreReply(0, (), has_settled_root=True, devices=devices))
-    assert not archive.may_lack_copies(revoked)
 
 
 def test_versions_outlive_witnesses_that_are_destroyed_one_by_one():
@@ -341,7 +281,7 @@ def test_versions_outlive_witnesses_that_are_destroyed_one_by_one():
         destroyed_nodes = find_nodes(simulation, saves[0].witnesses)
         for node in destroyed_nodes:
             simulation.apply_action(StopNode(node, "power_loss"))
-            simulation.run_for(60 * (witness_succession.ABSENT_COMPARISON_COUNT + 3))
+            simulation.run_for(60 * (MAX_ABSENCE_COUNT + 3))
     nodes = set(range(9)) - set(destroyed_nodes)
     assert list_lost_versions(simulation, saves, nodes) == set()
 
@@ -358,7 +298,7 @@ def test_readiness_does_not_wait_for_the_round_interval(seed):
 
 @pytest.mark.parametrize("is_revoked", [False, True])
 @pytest.mark.parametrize("has_cluster_ended", [False, True])
-def test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions(
+def test_only_the_replicas_are_unready_while_no_connected_node_has_their_versions(
     has_cluster_ended, is_revoked
 ):
     fleet = LightFleet(11, 11, 1, mean_degree=10, round_interval_seconds=900)
@@ -374,27 +314,29 @@ def test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions(
             simulation.run_for(60)
         for node in other_nodes:
             restart_node(simulation, node)
-            run_until_ready(simulation, node)
+            simulation.run_for(20)
         cut_off_nodes(simulation, set(holder_nodes))
         restart_node(simulation, blank_node, "empty")
-        host = simulation.get_hosts()[blank_node]
-        assert not simulation.run_until(lambda: not host.count_restoring_devices(), 18_100)
-        assert not any(
-            simulation.get_hosts()[node].count_restoring_devices() for node in other_nodes
-        )
+        connected_nodes = blank_node, *other_nodes
+        assert not simulation.run_until(lambda: is_fleet_ready(simulation, connected_nodes), 18_100)
+        unready_nodes = {node for node in connected_nodes if not is_fleet_ready(simulation, [node])}
+        # The newest epoch may have named a replica that has yet to report.
+        assert set(list_replica_nodes(simulation)) <= unready_nodes and len(unready_nodes) <= 3
         if is_revoked:
             revoke_devices(simulation, saves[0].witnesses[1:])
         else:
             simulation.apply_action(SetCuts(frozenset()))
-        run_until_ready(simulation, blank_node, timeout_seconds=60)
+        for node in connected_nodes:
+            run_until_ready(simulation, node, timeout_seconds=60)
         # Rounds that are known as lost do not block a later blank device.
         simulation.apply_action(StopNode(other_nodes[-1], "crash"))
-        restart_node(simulation, other_nodes[-2], "empty")
-        run_until_ready(simulation, other_nodes[-2], timeout_seconds=60)
+        replica_node = min(list_replica_nodes(simulation))
+        restart_node(simulation, replica_node, "empty")
+        run_until_ready(simulation, replica_node, timeout_seconds=60)
     assert is_revoked or list_missing_copies(simulation, saves) == []
 
 
-def test_a_blank_witness_of_an_ended_cluster_is_unready_after_all_other_disks_were_replaced():
+def test_a_replica_of_an_ended_cluster_is_unready_after_all_other_disks_were_replaced():
     fleet = LightFleet(11, 11, 1, mean_degree=10, round_interval_seconds=900)
     with start_simulation(fleet) as simulation:
         run_to_round(simulation, 3)
@@ -410,7 +352,7 @@ def test_a_blank_witness_of_an_ended_cluster_is_unready_after_all_other_disks_we
         cut_off_nodes(simulation, set(witness_nodes[1:]))
         restart_node(simulation, witness_nodes[0], "empty")
         simulation.run_for(1000)
-        assert simulation.get_hosts()[witness_nodes[0]].count_restoring_devices()
+        assert not is_fleet_ready(simulation, [witness_nodes[0], *other_nodes])
         simulation.apply_action(SetCuts(frozenset()))
         for node in range(11):
             run_until_ready(simulation, node, timeout_seconds=60)

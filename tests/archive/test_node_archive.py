@@ -1,0 +1,143 @@
+"""One node's archive: its index, its candidates, and the stores of earlier releases."""
+
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+from pyroaring import BitMap
+
+from meshfl.archive import layout
+from meshfl.archive.chain_index import build_final_round_rows
+from meshfl.archive.node_archive import NodeArchive
+from meshfl.archive.wire.messages import ArchivedVersion
+from meshfl.archive.wire.round_coverage import encode_coverage
+from meshfl.host.group_commit import GroupCommit
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash, open_model
+from meshfl.simulator.store import MemoryStore
+
+
+def build_version(round_number, first_number=0, cluster_id="c1", witnesses=("a", "b", "c")):
+    model = b"model %d" % round_number
+    version = Version(cluster_id, first_number + round_number, round_number, compute_hash(model))
+    return ArchivedVersion(version, witnesses, 0.5, model)
+
+
+def open_archive(store):
+    archive = NodeArchive(store, 0, "own")
+    write_archive(store, archive)
+    return archive
+
+
+def write_archive(store, archive):
+    store.write_batch(archive.take_rows())
+    archive.complete_batch()
+
+
+def build_unindexed_store(versions):
+    return MemoryStore({k: v for item in versions for k, v in layout.encode_version(item).items()})
+
+
+def read_rounds(archive, **rounds):
+    return list(archive.read_rounds(encode_coverage({k: BitMap(v) for k, v in rounds.items()})))
+
+
+# A recovery continues at version numbers of over 32 bits.
+@pytest.mark.parametrize("first_number", [1, 1 << 41])
+def test_a_long_history_is_indexed_once_and_a_pull_reads_only_its_rounds(first_number):
+    versions = [build_version(number, first_number) for number in range(1, 5001)]
+    open_archive(store := build_unindexed_store(versions))
+    assert max(len(value) for _, value in store.scan_prefix(layout.INDEX_PREFIX)) < 100
+    observed_store = Mock(wraps=store)
+    archive = NodeArchive(observed_store, 0, "own")
+    observed_store.scan_range.assert_not_called()
+    observed_store.reset_mock()
+    assert read_rounds(archive, c1=[11, 4501, 6000]) == [versions[10], versions[4500]]
+    assert [name for name, *_ in observed_store.method_calls] == ["read_value"] * 8
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_an_archive_supplies_exactly_the_requested_rounds_that_it_holds(seed):
+    random, store = Random(seed), MemoryStore()
+    first_numbers = 0, 65_520, 1 << 20, (1 << 32) - 130, 1 << 41
+    versions = [
+        build_version(index + 1, first_numbers[index // 30], cluster_id)
+        for cluster_id in ("c1", "c10")
+        for index in range(150)
+    ]
+    held, requested = random.sample(versions, 200), random.sample(range(1, 151), 70)
+    archive = open_archive(store)
+    archive.add_versions(held)
+    write_archive(store, archive)
+    expected = [v for v in versions if v in held and v.version.round in requested]
+    for supplier in (archive, open_archive(store)):
+        assert read_rounds(supplier, c1=requested, c10=requested) == expected
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_a_version_whose_model_is_lost_leaves_the_index_and_hides_no_other(is_indexed):
+    versions = [build_version(number) for number in (1, 2, 3)]
+    store = build_unindexed_store(versions)
+    if is_indexed:
+        open_archive(store)
+    store.write_batch({layout.MODEL_PREFIX + versions[1].version.model_hash: None})
+    archive = open_archive(store)
+    assert read_rounds(archive, c1=[1, 2, 3]) == versions[::2]
+    assert archive.rounds == {"c1": BitMap([1, 3])}
+    archive.add_versions(versions[1:2])
+    assert read_rounds(archive, c1=[1, 2, 3]) == versions
+
+
+@pytest.mark.parametrize("index_format", [None, b"2", b"3"])
+def test_each_version_of_an_earlier_release_gets_holders_and_enters_the_index(index_format):
+    store = build_unindexed_store(
+        [build_version(1), build_version(2, witnesses=()), build_version(3, witnesses=())]
+    )
+    named_key = layout.NAMED_PREFIX + layout.build_version_name(2, "c1")
+    stale_key = layout.INDEX_PREFIX + b"rounds/c1"
+    store.write_batch(
+        {named_key: layout.encode_witnesses(("x", "y", "z")), layout.INDEX_PREFIX: index_format}
+        | {stale_key: BitMap(range(9)).serialize()}
+        | build_final_round_rows({"c0": 7})
+    )
+    open_archive(store)
+    archive = open_archive(store)
+    witnesses = [stored.witnesses for stored in layout.list_versions(store)]
+    assert witnesses == [("a", "b", "c"), ("x", "y", "z"), ("own",)]
+    assert (archive.rounds, archive.final_rounds) == ({"c1": BitMap([1, 2, 3])}, {"c0": 7})
+    assert store.read_value(stale_key) is None
+
+
+def test_an_idle_node_writes_its_new_index():
+    store = build_unindexed_store([build_version(4)])
+    layout.format_store(store, [0], build_epoch(0, range(3)))
+    group_commit = GroupCommit(store)
+    store.write_batch(group_commit.take_batch(0))
+    group_commit.complete_write(True, 0)
+    assert group_commit.take_batch(0) is None
+    assert GroupCommit(store).take_batch(0) is None
+
+
+def store_candidate(store, head):
+    archive, model = open_archive(store), open_model(b"candidate")
+    base = build_epoch(head.version, range(3), clusters=(ClusterEntry(head, 3),))
+    version = head.build_successor(base.number + 1, model.hash)
+    archive.add_candidate(base, version, model, "own")
+    write_archive(store, archive)
+    return version
+
+
+def test_a_fork_repair_deletes_the_versions_and_candidates_of_the_superseded_chain():
+    versions = [build_version(number) for number in (3, 5)]
+    store = build_unindexed_store(versions)
+    kept, _ = (store_candidate(store, archived.version) for archived in versions)
+    store.write_batch(dict.fromkeys(layout.list_keys_after(store, 4)))
+    archive = open_archive(store)
+    assert (archive.rounds, archive.list_candidates()) == ({"c1": BitMap([3])}, [kept])
+
+
+def test_the_salvage_of_a_corrupt_store_keeps_its_candidates():
+    version = store_candidate(store := MemoryStore(), build_version(3).version)
+    salvaged = MemoryStore(layout.select_complete_versions(store.take_snapshot()))
+    assert [(c.version, c.model) for c in layout.list_candidates(salvaged)] == [
+        (version, b"candidate")
+    ]
