@@ -29,3 +29,5 @@ table counts those of 25,838 local forecasts, during an episode and for six days
 
 A check at the time of a fit cannot see an episode that ends during the fit's two days. The last rule fixed none of
 the failing schedule tests. Keeping two fits per device and selecting one for each forecast was not tried.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. Most of these cases pass, and the README lists the rest.

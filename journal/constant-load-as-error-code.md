@@ -17,3 +17,5 @@ fail. A rule for three runs [was removed](error-codes-as-timer.md). Any four run
 same readings up to the unit, and must be learned.
 
 **Test.** `test_a_constant_load_on_three_weekdays_is_no_error_code` in `tests/learning/test_scheduled_loads.py`.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. The cases that failed here pass.

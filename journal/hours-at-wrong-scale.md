@@ -16,3 +16,5 @@ every such machine.
 
 **Test.** `test_hours_at_a_wrong_scale_on_the_first_day_do_not_recur` in
 `tests/learning/test_forecast_faults.py`. `test_three_runs_at_a_wrong_scale_do_not_recur` is expected to fail.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. The case of three runs still fails.

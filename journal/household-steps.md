@@ -64,3 +64,5 @@ A household that usually draws 0.5 kW from 18:00 to 21:00 draws 1.5 kW from 18:0
 hour has 1.5 kW. If a 1 kW appliance ran for two hours, it has 0.5 kW. The readings up to 20:00 are the same, so no
 forecast is within 20% of both. A rule can only move the error to the appliance, which is the more frequent case.
 This does not apply to a step that has lasted for a day.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. Most of these cases still fail.

@@ -14,3 +14,5 @@ So a fit from before the end still takes the run for a step. One hourly case has
 
 **Test.** `test_a_placeholder_in_most_of_the_history_does_not_recur` and the case of 130 hours of
 `test_a_fault_that_has_ended_does_not_recur_wherever_it_lies`, in `tests/learning/test_forecast_faults.py`.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. `test_a_placeholder_in_most_of_the_history_does_not_recur` passes at both steps.

@@ -21,3 +21,5 @@ so any four runs now make a habit ([constant-load-as-error-code.md](constant-loa
 
 **Test.** `test_a_fault_that_has_ended_does_not_recur_wherever_it_lies` in
 `tests/learning/test_forecast_faults.py`.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. The case of faults in half of the first days still fails.

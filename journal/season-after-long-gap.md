@@ -34,3 +34,5 @@ day has 20 kW, and after a cloudy summer day 100 kW.
 The same pair exists for any number of days that an overcast spell can last: three days of 20 kW precede 20 kW in winter,
 and 100 kW after the spell. Only the date and the site's climate differ, and a device has no readings of the previous year.
 A prior from the gap's length could lower the mean error, but cannot be right for both.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. Of 12 failing cases, 3 remain.

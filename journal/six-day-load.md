@@ -24,3 +24,5 @@ at 04:45, one needs 10 kW and the other 100 kW. The following forecasts and the 
 The last two also forecast 5 kW for 100 kW on a daily timer that had skipped one Sunday.
 
 **Test.** `test_a_six_day_load_is_absent_on_the_second_sunday` in `tests/learning/test_scheduled_loads.py`.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. The second Sunday is still forecast as a working day.

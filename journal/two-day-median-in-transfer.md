@@ -29,3 +29,5 @@ forecasts of 910 seeded devices, 4 are worse by over 20 kW, all on one charger w
 
 The remaining fits end in Sunday's last two hours before 18:00. They have readings of 20, 60 and 60 kW for that time, so the
 transfer is the majority. No rule for them was found.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. The remaining case passes.

@@ -20,3 +20,5 @@ An independent test of forecasts found that this included a new daily load with 
 which both are active. A new weekday load is still forgotten after its first weekend, until the next fit after Monday's start.
 
 **Test.** `tests/learning/test_ended_faults.py`. The case of 10 times is expected to fail.
+
+**Since then,** the [analog network](serving-without-rules.md) has replaced this rule. The case of 10 times passes.
