@@ -191,3 +191,29 @@ def test_a_member_is_provisional_until_its_signature_selects_its_cluster(monkeyp
         simulation.run_for(8)
         assert list_members() == [(6, []), (7, []), (23, [])]
     check_promises(simulation)
+
+
+@pytest.mark.parametrize("has_signatures", [False, True])
+def test_a_repartition_keeps_the_provisional_members_of_a_frozen_cluster(
+    monkeypatch, has_signatures
+):
+    final, provisional = list(draw_groups(24, 16)), list(range(8))
+    signatures = [None] * 8 + final[8:]
+    signatures[36:] = final[:4]
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(40, 1, mean_degree=24)) as simulation:
+        minorities = MinorityCheck(simulation)
+        simulation.run_for(4)
+        cluster_id = simulation.get_statuses()[0].cluster_id
+        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=True)
+        if has_signatures:
+            signatures[:8] = final[:8]
+        signatures[30:36] = draw_groups(0, 0, 6)
+        report_changes([*provisional, *range(30, 36)])
+        simulation.run_for(10)
+        assert len(get_newest_epoch(simulation).record.clusters) == 3
+        entry = get_cluster_entry(simulation, cluster_id)
+        assert (entry.member_count, entry.learners) == (28, b"")
+        assert list(decode_indexes(entry.provisional)) == provisional
+    check_promises(simulation)
+    assert not minorities.violations

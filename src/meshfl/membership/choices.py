@@ -53,14 +53,16 @@ def build_choice(
     device = encode_vote(index, VoterStatus.CONFIRMED)
     # The record may not admit a device that is outside the roster.
     is_anonymous = request.is_anonymous and not is_first_wave and index in head.roster
-    moves = None
-    if (former_id := membership.get_counted_cluster(head)) and not membership.is_learner:
+    moves, former_id = None, None if membership.is_learner else membership.get_counted_cluster(head)
+    if former_id:
         is_unlabeled = is_anonymous and head.get_label(index) == UNKNOWN
         moves = {(head.cluster_indexes[former_id], cluster_index, is_unlabeled): 1}
     own = {cluster_index: device}
-    if is_newcomer and cluster_id in select_closed_ids(head, request.partition):
+    is_excluded = is_newcomer and cluster_id in select_closed_ids(head, request.partition)
+    if is_excluded and cluster_id != former_id:
         return ChoiceAnswer(Votes(device, 1, learners=own), None, moves)
-    if is_newcomer and membership.signature is None:
+    # A provisional member of a locked cluster stays one, so the cluster's majority does not shrink.
+    if is_excluded or (is_newcomer and membership.signature is None):
         return ChoiceAnswer(Votes(device, 1, members=own, joiners=own), None, moves)
     if is_anonymous:
         return ChoiceAnswer(Votes(device, 1), {cluster_index: 1}, moves)

@@ -135,12 +135,20 @@ class MinorityCheck:
         member_counts: Counter[str] = Counter()
         absent_counts: Counter[str] = Counter()
         chosen_ids, learners = self._find_chosen_clusters(parent), list_learners(parent)
+        learner_numbers = {
+            device: get_cluster_number(head.cluster_id)
+            for head in record.heads
+            for device in decode_indexes(head.learners)
+        }
         for device, commit in self._commits.items():
             is_absent = commit.epoch < parent.epoch
             if not ((is_absent and device in self._revoked) or device in learners):
                 number = get_cluster_number(chosen_ids.get(device, commit.cluster_id or ""))
                 member_counts[number] += 1
                 absent_counts[number] += is_absent
+                if learner_numbers.get(device) == number:
+                    message = f"epoch {record.epoch} makes member index {device} a learner"
+                    self.violations.setdefault("demoted_member", message)
         rounds = {head.cluster_id: head.round for head in record.heads}
         is_rename = _is_rename(record, parent)
         for index, head in enumerate(parent.heads):
