@@ -13,4 +13,4 @@ clustering then found that a whole cluster of such members dissolved when it ret
 
 **Fix.** With [locked clusters](locked-clusters.md), a sensor whose readings lack two days of the week is a learner of the nearest cluster.
 
-**Test.** `test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits` in `tests/simulator/test_drifting_clusters.py`.
+**Test.** `test_a_sensor_with_an_incomplete_week_is_a_learner_although_it_is_an_outlier` in `tests/simulator/test_drifting_clusters.py`.

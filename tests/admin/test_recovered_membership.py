@@ -1,16 +1,18 @@
-"""The cluster of a drifted member of a frozen cluster after `meshfl recover`."""
+"""The clusters of a frozen cluster's members after `meshfl recover`."""
+
+from unittest.mock import Mock
 
 import pytest
 from pyroaring import BitMap
 
-from meshfl.admin.recovery import _restrict_member_table
+from meshfl.admin.recovery import _restrict_member_table, build_first_epoch
 from meshfl.clustering.assignment import assign_cluster
 from meshfl.clustering.partition import decode_partition, plan_partition
 from meshfl.membership.member_counts import Attendance, MemberCounter
 from meshfl.membership.member_entries import plan_members
 from meshfl.membership.membership import Membership
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch, encode_indexes
 from tests.clustering.point_clouds import draw_groups, summarize_fleet
 
 
@@ -42,3 +44,24 @@ def test_a_frozen_cluster_keeps_a_drifted_member(is_lost):
     assert membership.get_recorded_cluster(epoch) == frozen_id
     assert entries[frozen_index].max_member_count == 100
     assert membership.choose_target(epoch) is None
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_provisional_member_of_a_frozen_cluster_still_follows_its_signature(is_lost):
+    signatures = draw_groups(100, 100)
+    partition = plan_partition(summarize_fleet(signatures), None)
+    default_id, other_id = decode_partition(partition).cluster_ids
+    signature = next(s for s in signatures if assign_cluster(partition, s, None)[0] == other_id)
+    entries = (
+        ClusterEntry(Version(default_id), 100, provisional=encode_indexes([0])),
+        ClusterEntry(Version(other_id), 100),
+    )
+    policy, table = Policy(freeze_exceptions=(default_id,)), bytes([0, 1] * 100)
+    previous = build_epoch(5, range(200), partition, entries, policy=policy, member_table=table)
+    operator, generation = Mock(**{"registry.generations": []}), Mock(fleet_id="a", first_epoch=9)
+    voters = {"node-0": list(range(int(is_lost), 200))}
+    epoch, _, clusters = build_first_epoch(operator, generation, previous, policy, [], voters)
+    membership = Membership(0, None, epoch)
+    membership.set_signature(signature)
+    membership.apply_rule(epoch)
+    assert membership.choose_target(epoch) == clusters[1].cluster_id

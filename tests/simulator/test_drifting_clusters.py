@@ -285,7 +285,7 @@ def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypa
     check_promises(simulation)
 
 
-def test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits(monkeypatch):
+def test_a_sensor_with_an_incomplete_week_is_a_learner_although_it_is_an_outlier(monkeypatch):
     final = list(draw_groups(31, 9))
     signatures = [*final[:39], None]
     report_changes = control_signatures(monkeypatch, signatures)

@@ -17,7 +17,7 @@ repaired by the next. Until then, a node whose stores and configuration disagree
 
 import secrets
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -64,6 +64,7 @@ from meshfl.protocol.records import (
     Version,
     build_epoch,
     compute_hash,
+    decode_indexes,
 )
 
 # More epoch numbers than a generation can use: 31 years at 1,000 epochs a second, or a million
@@ -277,7 +278,8 @@ def build_first_epoch(
     entries, models, clusters = [], [], []
     cluster_ids = decode_partition(partition).cluster_ids
     roster = BitMap(index for devices in voters.values() for index in devices)
-    table = _restrict_member_table(previous.member_table, roster)
+    provisional = BitMap().union(*(decode_indexes(e.provisional) for e in previous.record.clusters))
+    table = _restrict_member_table(previous.member_table, roster, provisional)
     for cluster_index, cluster_id in enumerate(cluster_ids):
         head = previous.record.clusters[cluster_index].head
         source_version, model_hash = None, b""
@@ -310,11 +312,14 @@ def build_first_epoch(
     return epoch, models, clusters
 
 
-def _restrict_member_table(table: bytes, roster: BitMap) -> bytes:
-    """Keep the known labels of `roster`. Any other device is counted once it asks to join."""
+def _restrict_member_table(table: bytes, roster: BitMap, provisional: Container[int] = ()) -> bytes:
+    """Keep the known labels of `roster`. Any other device is counted once it asks to join.
+
+    So is a `provisional` member, which a label alone would bind to a locked cluster.
+    """
 
     def restrict_label(index: int, label: int) -> int:
-        if label >= UNCOUNTED:
+        if label >= UNCOUNTED or index in provisional:
             return UNCOUNTED
         return label % FORMER_MEMBER_OFFSET + (0 if index in roster else FORMER_MEMBER_OFFSET)
 
