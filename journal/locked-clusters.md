@@ -59,6 +59,10 @@ the survey's existing threshold. A new kind therefore waits as learners for up t
 At first, every device without a signature was a learner, which needed no provisional members. That passed 760 schedules. But with
 220 such devices cut off, a cluster saved a version with 200 of the 440 devices that reported it, although it had never been locked.
 
+Provisional members were then lost in two ways. A repartition made them learners of their own locked cluster, whose count fell from 28 to 20
+in the test. No check noticed, since all of them trusted the record's learners; the campaign now reports `demoted_member`. And `recover` made them full
+members, which a frozen cluster held. They now ask for a cluster again.
+
 Using one set of closed clusters for moves, surveys and choices looked simpler. After a blackout it delayed a due survey by an
 epoch, so devices first served the wrong cluster. After a change of the horizon it pinned all members, and a new cluster started
 empty. A survey has its own check, since the proposer discards it if its wave shows another locked cluster. So `select_closed_ids` has two cases.
@@ -97,6 +101,8 @@ Simulated, on the seeds with an operator and at most 60 devices:
 
 **Open.** Seeds 51287 and 51387 report `overcount`, and do so in release 0.4.0 too, with `--roll-call-count 2` alone. In the first, a node
 answers a choice wave anonymously, restarts, and answers again by index. Two of its devices then count twice. The count is too high, never too low.
+The root sees that a device answered twice, but not which cluster its anonymous answer named, so it cannot subtract it. Repeating the wave would not
+end under churn. If the second boot stayed silent, it would join by its index and count twice one epoch later. `tests/clustering/test_repeated_choices.py` shows the bug.
 
 ## Tests
 
