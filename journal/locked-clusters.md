@@ -61,7 +61,8 @@ At first, every device without a signature was a learner, which needed no provis
 
 Provisional members were then lost in two ways. A repartition made them learners of their own locked cluster, whose count fell from 28 to 20
 in the test. No check noticed, since all of them trusted the record's learners; the campaign now reports `demoted_member`. And `recover` made them full
-members, which a frozen cluster held. They now ask for a cluster again.
+members, which a frozen cluster held. They now ask for a cluster again. The new check then found a third case, in seed 591 with `--roll-call-count 0`:
+a member without a label, whose disk did not name its cluster, also became a learner in a repartition.
 
 Using one set of closed clusters for moves, surveys and choices looked simpler. After a blackout it delayed a due survey by an
 epoch, so devices first served the wrong cluster. After a change of the horizon it pinned all members, and a new cluster started

@@ -58,7 +58,10 @@ def build_choice(
         is_unlabeled = is_anonymous and head.get_label(index) == UNKNOWN
         moves = {(head.cluster_indexes[former_id], cluster_index, is_unlabeled): 1}
     own = {cluster_index: device}
-    is_excluded = is_newcomer and cluster_id in select_closed_ids(head, request.partition)
+    # As in a collect wave, no lock excludes a device that may be a member without knowing it.
+    may_return = not membership.is_counted and head.get_label(index) == UNKNOWN
+    is_closed = is_newcomer and cluster_id in select_closed_ids(head, request.partition)
+    is_excluded = is_closed and not may_return
     if is_excluded and cluster_id != former_id:
         return ChoiceAnswer(Votes(device, 1, learners=own), None, moves)
     # A provisional member of a locked cluster stays one, so the cluster's majority does not shrink.
