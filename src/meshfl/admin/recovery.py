@@ -24,7 +24,7 @@ from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
-from pyroaring import BitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.admin.fork_repair import (
     discard_forked_chain,
@@ -55,6 +55,7 @@ from meshfl.admin.survivors import (
 from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.clustering.partition import decode_partition, rename_clusters
+from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.errors import InputError
 from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy, Rollback
@@ -312,7 +313,9 @@ def build_first_epoch(
     return epoch, models, clusters
 
 
-def _restrict_member_table(table: bytes, roster: BitMap, provisional: Container[int] = ()) -> bytes:
+def _restrict_member_table(
+    table: bytes, roster: BitMap, provisional: AbstractBitMap = NO_DEVICES
+) -> bytes:
     """Keep the known labels of `roster`. Any other device is counted once it asks to join.
 
     So is a `provisional` member, which a label alone would bind to a locked cluster.
