@@ -17,7 +17,7 @@ repaired by the next. Until then, a node whose stores and configuration disagree
 
 import secrets
 import time
-from collections.abc import Callable, Collection, Container, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -52,6 +52,7 @@ from meshfl.admin.survivors import (
     list_devices,
     read_survivors,
 )
+from meshfl.archive.replica_plan import ChainInputs, plan_chains
 from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.clustering.partition import decode_partition, rename_clusters
@@ -300,6 +301,7 @@ def build_first_epoch(
     policy = replace(
         policy, freeze_exceptions=tuple(exceptions), rollbacks=(), withdrawals=tuple(withdrawals)
     )
+    final_rounds = list_final_rounds(None, previous, entries)
     epoch = build_epoch(
         generation.first_epoch,
         roster,
@@ -307,7 +309,8 @@ def build_first_epoch(
         tuple(entries),
         policy=policy,
         member_table=table,
-        final_rounds=list_final_rounds(None, previous, entries),
+        final_rounds=final_rounds,
+        chains=plan_chains(previous, entries, final_rounds, {}, ChainInputs()),
         level=previous.record.level,
     )
     return epoch, models, clusters
