@@ -116,7 +116,7 @@ def compare_training(arguments, seed, directory):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--model", default="analog")
+    parser.add_argument("--model", default="linear")
     parser.add_argument("--members", type=int, default=8192)
     parser.add_argument(
         "--subgroup", default="industrial-park", help="a label of the scenario skewed"
