@@ -1,5 +1,7 @@
 # An attention over the residual layer's candidates
 
+Release 0.5.0 replaced this attention with the analog network; see `cluster-training.md`.
+
 **Problem.** With the [first residual layer](residual-layer.md), the served error was 0.93 to 1.05 times
 that of central LightGBM, 1.002 on average over four sets and two horizons. The targets are at most 1
 on each and 0.97 on average, and 3% below a device that trains alone.

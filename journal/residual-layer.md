@@ -1,5 +1,7 @@
 # A residual layer on analogs from the device's own history
 
+Release 0.5.0 replaced this layer with the analog network; see `cluster-training.md`.
+
 **Problem.** One central LightGBM had about 4% less error than the served forecast. A device that
 trained alone was within 0.7% of the fleet. A prototype closed the gap with a pretrained hidden layer of
 32 units, which would have been several times the size of the whole model.
