@@ -40,7 +40,7 @@ that ships other parameters must therefore keep these, and give the new ones ano
 | Clipping gradients, instead of normalizing them | Smooth loads take shorter steps: 1.008 became 0.996 on household sums at 96 leads |
 | A third term that moves the mean against its average error | The households' bias on the training range fell from -5.3% to between -1.4% and -2.7% in 24 steps, at the same MAE |
 | A step every 16 rounds, not every 8 with half the contributors | The same error (0.992 and 0.993), and half the validations |
-| About 10 contributors, not one member in 16 | With 12,000 devices on 3 nodes, the network's round took 8 s, where it had taken 18 to 24 s at the same load |
+| About 10 contributors, not one member in 16 | With 12,000 devices on 3 nodes, the network's round took 8 s, where it had taken 18 to 24 s at a similar load |
 | Each cluster trains in its own round, set by its profile's peak | The longest round fell from 8.8 s to 3.6 s, against a median of 2.0 s. It was 3.9 s in 0.4.0 |
 | Examples are built 6 at a time | A one-device node's peak fell from 103.2 to 97.4 MB, for about a third more CPU time per gradient |
 
@@ -52,10 +52,11 @@ changed by the relative difference in served pinball loss only if the adapters d
 | Option | Result |
 |---|---|
 | Add the absolute difference of served losses | It showed half of the harm: 1.07 for a true 1.14, since the served error is below the linear one |
-| The same origins while readings do not change | An old version that was lucky on them stayed the best in 74 to 91% of the rounds, and each of those scored two networks |
+| The same origins while readings do not change | An old version that was lucky on them stayed the best in 52 to 91% of the rounds, and members then scored two networks |
 | **Relative difference, within 20% per member, on origins that depend on the head** | See below |
 
-@FAILURES@
+In 200 rounds of the protocol on the households and the mixed fleet, at two horizons each, the limit of 3% failed sound versions in 3 of 5,572 validations, never twice in a
+row. Without the bound of 20%, and with steps in every 8th round, it had failed 13 of 1,393 on the households at 4 leads. Clusters of under 9 members were not measured.
 
 The mean gradient is clipped to a norm of 0.4, under twice that of a correct one, so one false update moves no further than two correct steps. A random false gradient, repeated 6 times, did no measurable harm.
 Sign-flipped steps add up, and validation against the best version stops them within 6% (`tests/learning/test_adaptation.py`).
