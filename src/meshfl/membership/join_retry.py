@@ -6,6 +6,8 @@ reaches it, and the root adds the request to its next record.
 
 A relay forwards each request once per parent, and merges those that arrive during a pause. The
 pause grows by one hop time per message, so n messages span at least n * (n - 1) / 2 hop times.
+A joiner first pauses for a round trip through its subtree. Its descendants commit after it, so
+each level would otherwise send a message of its own.
 """
 
 from collections.abc import Callable
@@ -84,6 +86,8 @@ class JoinRelay:
         has_missed |= was_cut_off and self._port.has_field_links and bool(head.model_masks)
         if has_missed and membership.choose_target(head):
             joiners = {membership.cluster_index: encode_runs(BitMap([self._port.index]))}
+            if height := self._waves.measure_subtree()[1]:
+                self._start_pause(2 * height)
             self.forward_retry(JoinRetry(head.number, head.hash, joiners))
         self._is_first_boot |= previous.number == 0 and self._port.has_field_links
         if (
@@ -124,13 +128,18 @@ class JoinRelay:
         min_number = self._get_head().number - 1
         self._known = {key: sets for key, sets in self._known.items() if key[0] >= min_number}
         unsent, self._unsent = self._unsent, {}
-        for key in sorted(unsent.keys() & self._known):
+        keys = sorted(unsent.keys() & self._known)
+        for key in keys:
             joiners = {index: encode_runs(devices) for index, devices in unsent[key].items()}
             self._port.send(self._waves.position.parent, JoinRetry(*key, joiners))
-            self._is_pausing = True
-        if self._is_pausing:
+        if keys:
             self._message_count += 1
-            self._port.call_later(self._message_count * self._waves.hop_seconds, self._end_pause)
+            self._start_pause(self._message_count)
+
+    def _start_pause(self, hop_count: int) -> None:
+        if not self._is_pausing:
+            self._is_pausing = True
+            self._port.call_later(hop_count * self._waves.hop_seconds, self._end_pause)
 
     def _end_pause(self) -> None:
         self._is_pausing = False
