@@ -95,15 +95,13 @@ def test_a_field_device_keeps_its_budget_and_continues_after_a_crash(
         restart_node(simulation, node, "empty")
         assert simulation.run_until(list_restored_rounds, 600)
         simulation.run_for(50)
-        restored_rounds = list_restored_rounds()
-        # The budget of one interval, and the first request.
-        assert {1, 2} <= restored_rounds <= {1, 2, 3, 4, 5, 6}
+        assert list_restored_rounds() == {1, 2, 3, 4}
         assert simulation.get_hosts()[node].is_restoring()
 
         received_messages.clear()
         restart_node(simulation, node)
         run_until_ready(simulation, node)
-        assert min(list_restored_rounds()) == max(restored_rounds) + 1
+        assert min(list_restored_rounds()) == 5
     assert list_missing_copies(simulation, saves) == []
 
 

@@ -44,7 +44,7 @@ class Puller:
         self._model_bytes = 0
         # The requests in a row that brought no version.
         self._failure_count = 0
-        # The next request waits until the newest reply's bytes fit the budget.
+        # The newest reply's time, and the bytes since the budget was last full.
         self._reply_time, self._reply_bytes = 0.0, 0
         self._retry_time = self._timer_time = 0.0
 
@@ -58,13 +58,16 @@ class Puller:
         budget_bytes = max(budget_bytes, 2 * self._model_bytes * len(rounds))
         interval_seconds = platform.settings.round_interval_seconds * port.has_field_links
         paced_time = self._reply_time + interval_seconds * self._reply_bytes / budget_bytes
-        due_time = max(paced_time, self._retry_time)
+        if paced_time - port.get_time() <= platform.hop_seconds:
+            self._reply_bytes = 0
+        credit_bytes = budget_bytes - self._reply_bytes
+        due_time = max(paced_time if credit_bytes < self._model_bytes else 0.0, self._retry_time)
         if (delay_seconds := due_time - port.get_time()) > platform.hop_seconds:
             if due_time != self._timer_time:
                 self._timer_time = due_time
                 port.call_later(delay_seconds, self._on_timer)
             return
-        max_count = budget_bytes // self._model_bytes if self._model_bytes else FIRST_REQUEST_COUNT
+        max_count = credit_bytes // self._model_bytes if self._model_bytes else FIRST_REQUEST_COUNT
         request = RangeRequest(0, rounds, self._supplier, max(1, min(max_count, MAX_PULL_COUNT)))
         self._request = request
         on_timeout = partial(self._handle_reply, request, SearchReply(0))
@@ -85,7 +88,8 @@ class Puller:
         self._request, now = None, self._port.get_time()
         if reply.versions:
             self._platform.archive.add_versions(reply.versions)
-            self._reply_time, self._reply_bytes = now, sum(len(v.model) for v in reply.versions)
+            self._reply_time = now
+            self._reply_bytes += sum(len(version.model) for version in reply.versions)
             self._model_bytes, self._failure_count = len(reply.versions[-1].model), 0
             self._on_result(True)
         elif reply.offer is not None:
