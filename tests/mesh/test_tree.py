@@ -13,7 +13,7 @@ from meshfl.host.packet_exchange import PacketExchange
 from meshfl.mesh.pacing import PACKET_RANGE_COUNT, choose_absent_ranges
 from meshfl.protocol.frames import decode_message
 from meshfl.protocol.history import WaveEnd
-from meshfl.protocol.round_messages import CommitNotice, ModelPush
+from meshfl.protocol.round_messages import Census, CommitNotice, ModelPush
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import (
@@ -220,7 +220,9 @@ def test_a_leaf_gets_its_model_in_the_packet_of_the_commit(monkeypatch):
         run_to_round(simulation, 4)
     with_models = [types for types in packet_types if ModelPush in types]
     assert with_models
-    assert all(CommitNotice in types for types in with_models)
+    # Only the census, which the root starts with the commit, may follow the notice.
+    for types in with_models:
+        assert types[-1:] == [CommitNotice] or types[-2:] == [CommitNotice, Census]
 
 
 def test_relays_that_died_between_rounds_do_not_delay_the_next_round():
