@@ -48,3 +48,22 @@ Of the 55 cases that 0.4.0 was expected to fail, 26 now pass and 29 still fail; 
 | A weekend transfer | 1 | 25 kW of error, against a limit of 20 |
 
 These are regressions, and the README lists them. They were accepted because a seventh as many of the benchmark's episodes are bad at 4 leads, and a quarter as many a day ahead, and the remedy is the training mix, not a rule.
+
+## Independent review
+
+The changes above are accepted: each removed or weakened test pinned a rule's output or lost its subject, and the tests of rounding became stricter.
+All 64 expected failures concern accuracy, and each has a row in the README that agrees with its result under `--runxfail`. Three checks had been lost, and pass again:
+
+| Check | How it was lost | Now |
+|---|---|---|
+| Any history trains, and gives a finite forecast that is equal alone and in a batch, at steps from a minute to a day | Deleted with `test_attention.py`, which the list above omits | `test_extreme_histories.py`, which also checks the order and the bound |
+| A lone fault does not widen the bound | In one case it followed an assertion that is expected to fail | `test_a_lone_faulty_reading_does_not_widen_the_bound` |
+| The quantiles of skewed loads are calibrated | The same, in all six cases | `test_skewed_loads_have_calibrated_quantiles` |
+
+- The rest of `test_attention.py` and `test_residual_layer.py` lost its subject, or moved to `test_served_replay.py`, `test_training.py` and `test_adaptation.py`.
+- `test_pretraining_is_reproducible_and_lowers_the_loss` trains for 120 steps instead of 40. It requires a mean loss that is 10% lower instead of any lower median, and still equal bits.
+- `test_gateway_view.py` keeps both former expectations for a client that has only a token. With the state directory, it now requires the device's true state.
+- **The worst regression is the repeated error code.** The bound follows the second highest reading, so it does not hold back a code that occurs twice.
+
+1,950 forecasts of random histories, at five steps and with four models, kept the order, the signs and the bound, which rounding raised to 1.802 times a reading.
+In a sensor's second step, while that is incomplete, the first step's reading still sets the bound of most of the forecast.

@@ -39,19 +39,34 @@ def generate_series(days, step_seconds=900):
     ]
 
 
-@pytest.mark.parametrize(("source", "step_seconds", "horizon"), CASES)
-@pytest.mark.parametrize("days", [1, 3, 20])
-def test_a_lone_faulty_reading_hardly_changes_the_forecast(source, step_seconds, horizon, days):
-    clean = generate_series(days, step_seconds)[:2]
-    expected = forecast_histories(clean, source, step_seconds, horizon)
+@pytest.fixture(
+    scope="module",
+    params=[(days, *case) for days in (1, 3, 20) for case in CASES],
+    ids=lambda case: "-".join(map(str, case)),
+)
+def lone_faults(request):
+    """The days, the clean series, their forecasts, and the forecasts with each lone fault."""
+    days, source, step_seconds, horizon = request.param
+    clean, results = generate_series(days, step_seconds)[:2], []
     faults = [(65535, 1), (0, 1), (-9999, 1), (400, 1), (65535, 2), (0, 2)]
     yesterday = 86_400 // step_seconds - 2
     for value, age in faults + [(65535, yesterday), (0, yesterday)] * (days > 1):
         faulty = [series.copy() for series in clean]
         for series in faulty:
             series[-age] = value
-        actual = forecast_histories(faulty, source, step_seconds, horizon)
+        results.append(forecast_histories(faulty, source, step_seconds, horizon))
+    return days, clean, forecast_histories(clean, source, step_seconds, horizon), results
+
+
+def test_a_lone_faulty_reading_hardly_changes_the_forecast(lone_faults):
+    days, _, expected, results = lone_faults
+    for actual in results:
         np.testing.assert_allclose(actual[:, :2], expected[:, :2], rtol=0.7 if days == 1 else 0.15)
+
+
+def test_a_lone_faulty_reading_does_not_widen_the_bound(lone_faults):
+    _, clean, _, results = lone_faults
+    for actual in results:
         for loads, series in zip(actual, clean, strict=True):
             assert 0 <= loads.min() <= loads.max() <= 2 * series.max()
 

@@ -129,9 +129,14 @@ def test_a_correction_changes_the_next_forecast(age):
     assert len(first_loads) == 3
 
 
-@pytest.mark.parametrize("name", [None, "linear", "mlp"])
-@pytest.mark.parametrize("horizon", [4, 24])
-def test_skewed_loads_have_an_unbiased_mean_and_calibrated_quantiles(name, horizon):
+@pytest.fixture(
+    scope="module",
+    params=[(horizon, name) for horizon in (4, 24) for name in (None, "linear", "mlp")],
+    ids=lambda case: "-".join(map(str, case)),
+)
+def skewed_loads(request):
+    """The served forecasts of lognormal loads, and the actual loads."""
+    horizon, name = request.param
     random = np.random.default_rng(0)
     loads = generate_loads(12, days=60, step_seconds=3600)
     loads *= random.lognormal(0, 0.7, loads.shape)
@@ -144,8 +149,16 @@ def test_skewed_loads_have_an_unbiased_mean_and_calibrated_quantiles(name, horiz
     forecaster = name and load_forecaster(settings, "c1", train_model(workload, range(12), 2))
     series = SeriesBatch(loads, START_SECONDS // 3600, 3600, "UTC")
     batch = HeldOutBatch(list(range(12)), [], series, 960, horizon).sample_origins(160)
-    served, actual = batch.forecast_served_loads(settings, forecaster), batch.get_actual_loads()
+    return batch.forecast_served_loads(settings, forecaster), batch.get_actual_loads()
+
+
+def test_skewed_loads_have_an_unbiased_mean(skewed_loads):
+    served, actual = skewed_loads
     assert served.mean.sum() == pytest.approx(actual.sum(), rel=0.03)
+
+
+def test_skewed_loads_have_calibrated_quantiles(skewed_loads):
+    served, actual = skewed_loads
     assert served.median.sum() < 0.9 * actual.sum()
     shares = [
         (actual < quantile).mean() for quantile in (served.lower, served.median, served.upper)
