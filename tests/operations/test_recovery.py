@@ -1,16 +1,20 @@
 """`meshfl recover` on real processes."""
 
 import itertools
+import json
 import shutil
 from pathlib import Path
 
 import pytest
+from msgspec import msgpack
 
 from meshfl.admin.recovery import compute_first_epoch
 from meshfl.api import InputError
-from meshfl.archive.layout import read_newest_epoch
+from meshfl.archive.holder_rule import Candidate
+from meshfl.archive.layout import build_candidate_key, read_newest_epoch
 from meshfl.node.config import read_config, read_provisioning
 from meshfl.node.storage.export import open_snapshot
+from meshfl.protocol.records import compute_hash
 from meshfl.storage.data_directory import Identity, open_directory
 from meshfl.storage.store import SqliteStore
 from tests.support.commands import run_command, run_json
@@ -192,6 +196,28 @@ def test_wiped_and_corrupt_directories_do_not_prevent_recovery(stopped_fleet):
     assert run_json("recover", "--state", fleet.state)["roster_size"] == 30
     fleet.start_all()
     assert fleet.get_client(1).get_forecast(device_id).origin == origin
+
+
+def test_recovery_warns_of_a_candidate_whose_commit_no_survivor_has(create_fleet):
+    fleet = create_fleet(10, 1)
+    fleet.start_all()
+    wait_until(fleet.get_client(0).list_versions)
+    fleet.stop_node(0)
+    data_directory = get_data_directory(fleet, 0)
+    with SqliteStore(data_directory / "state.sqlite") as store:
+        base = read_newest_epoch(store)
+        numbers, head = (base.number, base.number + 1), base.record.clusters[0].head
+        for version in (head.build_successor(n, compute_hash(b"model")) for n in numbers):
+            candidate = Candidate(version, base.number, base.hash, "holder", b"model")
+            store.write_batch({build_candidate_key(version): msgpack.encode(candidate)})
+    result = run_command("recover", "--state", fleet.state, "--json")
+    assert json.loads(result.stdout)["undecided_versions"] == {"node-0": [numbers[1]]}
+    assert f"node-0 has candidates for version {numbers[1]}," in result.stderr
+    fleet.start_all()
+    assert numbers[1] not in [saved.version for saved in fleet.get_client(0).list_versions()]
+    fleet.stop_node(0)
+    rows = run_json("export", "--data-dir", data_directory, "--candidates", "--version", numbers[1])
+    assert version.model_hash.hex() in [row["model_hash"] for row in rows]
 
 
 def test_recovery_from_a_copy_of_the_state_store_alone_keeps_readings(create_fleet, tmp_path):

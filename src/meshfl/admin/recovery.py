@@ -96,6 +96,8 @@ class RecoveryResult(Struct, frozen=True):
     lost_nodes: list[str]
     # Nodes with devices, whose key a conflicting or discarded change has revoked.
     revoked_nodes: list[str] = []
+    # By node, the versions of its candidates whose epoch no survivor has. They may have been saved.
+    undecided_versions: dict[str, list[int]] = {}
 
 
 def recover_fleet(
@@ -183,6 +185,11 @@ def recover_fleet(
         rejoining_nodes=[name for name in names if name in surviving_names and name not in voters],
         lost_nodes=[name for name in names if name not in surviving_names],
         revoked_nodes=revoked_names,
+        undecided_versions={
+            survivor.node: numbers
+            for survivor in survivors
+            if (numbers := [n for n in survivor.candidate_versions if n > newest_epoch.number])
+        },
     )
 
 

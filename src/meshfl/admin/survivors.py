@@ -57,6 +57,8 @@ class Survivor:
     newest_models: dict[str, tuple[int, bytes]]
     # The records of other chains that its devices know, with the number of the common ancestor.
     rivals: dict[Epoch, int]
+    # The version numbers of its undecided candidates.
+    candidate_versions: list[int]
     # Higher versions are on a superseded or undecided chain.
     max_version: float = math.inf
 
@@ -134,7 +136,7 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
         if is_explicit:
             raise InputError(f"{path} is too damaged to name its node; omit this --data-dir")
         return None
-    epoch, models, rivals = NO_EPOCH, {}, {}
+    epoch, models, rivals, numbers = NO_EPOCH, {}, {}, []
     if (path / STATE_FILE).is_file():
         with open_snapshot(path) as store:
             # A damaged store can still supply models.
@@ -142,8 +144,9 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
                 epoch = layout.read_newest_epoch(store)
                 rivals = read_rivals(store)
             models = read_newest_models(store, epoch)
+            numbers = sorted({c.version.version for c in layout.list_candidates(store)})
     node = next(iter(identities.values())).node
-    return Survivor(node, path, is_explicit, identities, epoch, models, rivals)
+    return Survivor(node, path, is_explicit, identities, epoch, models, rivals, numbers)
 
 
 def read_rivals(store: Store) -> dict[Epoch, int]:

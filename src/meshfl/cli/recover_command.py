@@ -70,6 +70,13 @@ def run_recover(
             dry_run=dry_run,
             report_progress=progress.update,
         )
+    for node, numbers in result.undecided_versions.items():
+        typer.echo(
+            f"warning: {node} has candidates for version {', '.join(map(str, numbers))}, which a "
+            "lost node may have committed; the new generation neither lists nor copies them, so "
+            "keep them with `meshfl export --data-dir DIR --candidates --output DIR`",
+            err=True,
+        )
     if as_json:
         print_json(result)
         return
