@@ -15,6 +15,6 @@ The returning holder's poll now starts it too.
 **Cost.** That node is unready for the round that follows a revocation. A new proposer does not know that a revocation is old, so in a fleet
 with any revocation its node is also unready while all holders of some round are absent.
 
-**Test.** `test_a_node_is_unready_while_the_last_unrevoked_witness_is_cut_off` in `tests/rounds/test_witness_succession.py`.
+**Test.** `test_a_node_is_unready_while_the_last_unrevoked_witness_is_cut_off` in `tests/rounds/test_replica_replacement.py`.
 
 **End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -15,4 +15,4 @@ At first, the ended head itself entered the list only once a node reported it. T
 **Cost.** About 8 bytes per ended cluster in each stored record (computed). Records travel as deltas.
 
 **Tests.** `test_a_blank_witness_of_an_ended_cluster_is_unready_after_all_other_disks_were_replaced` and
-`test_an_ended_head_is_expected_whether_or_not_a_node_has_reported_it` in `tests/rounds/test_witness_succession.py`.
+`test_an_ended_head_is_expected_whether_or_not_a_node_has_reported_it` in `tests/rounds/test_replica_replacement.py`.

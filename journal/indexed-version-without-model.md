@@ -15,6 +15,6 @@ space for all of them.
 
 **Stores that were already affected.** An index of an earlier format is checked once, at the start. A version without its record
 or model leaves the index, together with its witness rows, so the comparison finds it missing. That start reads every archived model.
-The test is `test_an_earlier_index_stops_claiming_versions_that_the_store_lacks` in `tests/rounds/test_witness_succession.py`.
+The test is `test_an_earlier_index_stops_claiming_versions_that_the_store_lacks` in `tests/rounds/test_replica_replacement.py`.
 
 **Test.** `test_a_version_of_a_failed_write_is_stored_after_its_state_is_replaced` in `tests/host/test_group_commit.py`.

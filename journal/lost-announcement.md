@@ -16,6 +16,6 @@ Only repeating the announcement was rejected on paper: the proposer can fail bef
 the one that followed, the list includes named devices that have yet to fetch the version. The same holds for a version that was succeeded without a
 certificate, because no connected device had its model. For an absent named witness, see [the ended head](unannounced-ended-head.md).
 
-**Test.** `tests/rounds/test_missed_announcements.py`.
+**Test.** `rounds/test_missed_announcements.py`, which went with [that mechanism](recorded-holders.md).
 
 **End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -28,6 +28,6 @@ are absent, every blank or new device is unready, also one that witnessed nothin
 A cluster that has ended has no head; see [its final round](ended-cluster-readiness.md).
 
 **Tests.** `test_readiness_does_not_wait_for_the_round_interval` and
-`test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions` in `tests/rounds/test_witness_succession.py`.
+`test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions` in `tests/rounds/test_replica_replacement.py`.
 
 **End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -15,6 +15,6 @@ Making only the nodes without a proposer unready is not enough: on field links, 
 **Cost.** Each revocation makes all nodes unready until its epoch commits, and a node without a quorum until it has one. They
 still forecast.
 
-**Tests.** In `tests/rounds/test_witness_succession.py`: `test_a_node_is_unready_for_a_cut_off_witness_while_the_fleet_has_no_proposer`,
+**Tests.** In `tests/rounds/test_replica_replacement.py`: `test_a_node_is_unready_for_a_cut_off_witness_while_the_fleet_has_no_proposer`,
 `test_some_node_is_unready_for_a_cut_off_witness_through_a_failover` and
 `test_readiness_after_a_revocation_does_not_wait_for_the_round_interval`.

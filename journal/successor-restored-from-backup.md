@@ -12,6 +12,6 @@ Both the start of its pass and the recent half of the witness filter relied on t
 **Cost.** That pass sends one request per 2,048 held versions or 16 lists of witnesses. It fetches no model twice.
 
 **Tests.** `test_a_successor_that_is_restored_from_an_earlier_backup_fetches_its_versions` and
-`test_the_recent_witness_filter_has_a_new_successor_of_an_old_version` in `tests/rounds/test_witness_succession.py`.
+`test_the_recent_witness_filter_has_a_new_successor_of_an_old_version` in `tests/rounds/test_replica_replacement.py`.
 
 **End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -14,7 +14,7 @@ no longer a head, as it does from a data directory.
 **Cost.** With fewer than 3 connected holders, `/v1/versions` lists it only with `include_unsaved`, until a revocation or 16 rounds of
 absence bring a successor. The 3 holders may share a failure domain. In a fleet with former clusters, `export` asks each node twice.
 
-**Tests.** `test_an_ended_head_is_listed_once_a_successor_replaces_its_absent_witness` in `tests/rounds/test_missed_announcements.py`, and
+**Tests.** `test_an_ended_head_is_listed_once_a_successor_replaces_its_absent_witness` in `rounds/test_missed_announcements.py`, which went with [that mechanism](recorded-holders.md), and
 `test_export_writes_an_unannounced_version_unless_it_is_a_head` in `tests/operations/test_client_results.py`.
 
 **End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

@@ -17,4 +17,4 @@ So the proposal also counts the voters alone.
 **Cost.** One poll per node whenever a second or third node or failure domain joins or returns. A witness that is absent then gets a successor early.
 
 **Tests.** `test_versions_that_were_saved_on_one_node_get_copies_when_other_nodes_connect` and
-`test_each_node_or_failure_domain_up_to_the_third_gets_the_earlier_versions` in `tests/rounds/test_witness_succession.py`.
+`test_each_node_or_failure_domain_up_to_the_third_gets_the_earlier_versions` in `tests/rounds/test_replica_replacement.py`.

@@ -18,6 +18,6 @@ arrival, so it stays valid.
 
 **Cost.** None.
 
-**Test.** `tests/rounds/test_frequent_revocations.py`.
+**Test.** `rounds/test_frequent_revocations.py`, which went with [that mechanism](recorded-holders.md).
 
 **End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

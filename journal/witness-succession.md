@@ -28,6 +28,6 @@ former custodian had finished a poll that predated a revocation, and overwrote t
 0.1, 0.3, 3.2 and 11.1 kB to a device's 20 to 30 kB per round, in four seeds. A witness that is only down during a poll of its versions gets a successor too. `/readyz` is 503 for the
 time of a poll after a revocation.
 
-**Tests.** `tests/rounds/test_witness_succession.py`.
+**Tests.** `tests/rounds/test_replica_replacement.py`.
 
 **End.** [Recorded holders](recorded-holders.md) replaced this mechanism, and lists the tests that replaced its own.

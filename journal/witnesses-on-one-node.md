@@ -19,4 +19,4 @@ root's node, so each round would have fallen back to a validation on all members
 **Cost.** Up to 2 further witnesses per version. A location takes 9 bytes instead of 1 to 5, unless the node's
 number equals its domain's, which holds where `init` places one node on each machine.
 
-**Test.** `test_witnesses_span_the_nodes_within_failure_domains` in `tests/rounds/test_witness_succession.py`.
+**Test.** `test_witnesses_span_the_nodes_within_failure_domains` in `tests/rounds/test_replica_replacement.py`.
