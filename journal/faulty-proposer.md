@@ -69,6 +69,11 @@ longest had 11. The root moved 46 times, and the health named all 5 nodes.
 
 A lasting cause also had every node named in turn. A node is no longer named once its successor has failed as often.
 
+## A node whose forecasts are NaN
+
+Its members reported the highest loss for the head and the candidate alike. Those terms dominated both sums, so a flipped solution of the same node passed
+with 3.9 times the best error. A device on which no model is finite now counts as failed, and the sample grows until others have scored.
+
 ## Limits
 
 A relay that corrupts sums, or a node with many false updates, stays in the fleet. Its candidates are rejected, so the cluster keeps its best model and reports a pause.

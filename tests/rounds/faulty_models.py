@@ -43,3 +43,12 @@ class PositiveLoadModel(TrendModel):
 class OversizedModel(TrendModel):
     def create_parameters(self):
         return {"weights": np.zeros(600_000, np.float32)}
+
+
+class NotFiniteModel(TrendModel):
+    """Its forecasts are NaN on a device whose loads are all negative."""
+
+    def predict_loads(self, parameters, window):
+        forecasts = super().predict_loads(parameters, window)
+        forecasts[window.loads.max(axis=1) < 0] = np.nan
+        return forecasts

@@ -5,13 +5,13 @@ from collections import Counter
 import pytest
 
 from meshfl.host.jobs import JobQueue
-from meshfl.protocol.effects import UpdateJob
+from meshfl.protocol.effects import ScoreJob, UpdateJob
 from meshfl.protocol.history import Start
 from meshfl.protocol.workload import JobError
 from meshfl.rounds.sums import merge_sums
 from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
-from tests.learning.support import create_buffer, create_workload, generate_loads
+from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
 from tests.rounds.support import create_simulation, get_rounds, list_events, run_to_round
 
 FLEET = LightFleet(100, 5, 3)
@@ -111,6 +111,18 @@ def test_an_update_that_is_not_finite_is_an_error_of_its_device():
         jobs.add_job(index, UpdateJob(None, 1, 0), print)
     assert [type(result) for *_, result in jobs.run_batch()] == [bytes, JobError, bytes]
     assert jobs.get_error(1) == "training raised FloatingPointError"
+
+
+def test_a_device_without_a_finite_forecast_adds_no_loss_to_a_validation():
+    loads = generate_loads(3)
+    loads[1] = -1 - abs(loads[1])
+    workload = create_workload(
+        create_buffer(loads), model="tests.rounds.faulty_models:NotFiniteModel"
+    )
+    jobs, model = JobQueue(workload), train_model(workload, [0, 2])
+    for index in range(3):
+        jobs.add_job(index, ScoreJob((model, model)), print)
+    assert [type(result) for *_, result in jobs.run_batch()] == [tuple, JobError, tuple]
 
 
 def test_an_update_of_another_size_is_left_out():

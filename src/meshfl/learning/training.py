@@ -52,13 +52,17 @@ def has_enough_history(window: LoadWindow) -> NDArray[np.bool_]:
 
 
 def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:
-    """Return each device's mean absolute error on the validation origins, in units of its scale."""
+    """Return each device's mean absolute error on the validation origins, in units of its scale.
+
+    The loss is bounded, but NaN if a forecast is.
+    """
     origins = window.get_validation_origins()
     targets, is_target = window.get_targets()
     origin_weights = window.observed * window.draw_secret_weights()
     weights = is_target[:, :, origins] * origin_weights[:, None, origins]
     errors = np.abs(forecasts[:, :, origins] - targets[:, :, origins]) * weights
-    return clip_losses(errors.sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1))
+    losses = errors.sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1)
+    return np.asarray(losses.clip(MIN_VALIDATION_LOSS, MAX_VALIDATION_LOSS))
 
 
 def clip_losses(losses: Floats) -> Floats:

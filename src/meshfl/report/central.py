@@ -9,7 +9,12 @@ from meshfl.learning.aggregation import ModelAggregation
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.registry import load_model
-from meshfl.learning.training import has_enough_history, measure_losses, split_training_windows
+from meshfl.learning.training import (
+    clip_losses,
+    has_enough_history,
+    measure_losses,
+    split_training_windows,
+)
 from meshfl.learning.window import LoadWindow
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import SeriesBatch
@@ -55,7 +60,9 @@ def train_to_convergence(model: ForecastModel, batches: Sequence[SeriesBatch]) -
     previous_loss = np.inf
     for round_number, forecaster in enumerate(iterate_rounds(model, windows), start=1):
         if round_number > 1 and round_number.bit_count() == 1:
-            losses = [measure_losses(forecaster.predict_scaled_loads(w), w) for w in windows]
+            losses = [
+                clip_losses(measure_losses(forecaster.predict_scaled_loads(w), w)) for w in windows
+            ]
             loss = float(np.concatenate(losses).mean())
             if loss >= previous_loss * (1 - CONVERGENCE_TOLERANCE):
                 break
