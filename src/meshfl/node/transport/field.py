@@ -5,10 +5,10 @@ when the first datagram for it arrives, and sends nothing on an idle link. It se
 newest session, and only a newer authenticated session displaces one. While a peer does not answer,
 its address is resolved and dialed again, because either node may have moved.
 
-A node offers one ALPN protocol name for each of its protocol levels, with a digest of the shared
-settings. So the handshake selects the link's level, and compatible nodes exchange no greeting.
-Incompatible nodes complete the handshake and send each other their values, so that both can name
-the difference.
+A node offers one ALPN protocol name for each of its protocol levels: a digest of that level and the
+shared settings. So the handshake selects the link's level, and compatible nodes exchange no
+greeting. Incompatible nodes complete the handshake and send each other their values, so that both
+can name the difference.
 """
 
 import asyncio
@@ -147,11 +147,8 @@ class FieldTransport(Transport):
         """`initial_devices` holds the index range that `init` placed on each peer."""
         super().__init__(config, credentials, changes, listener)
         self._initial_devices = initial_devices
-        self._terms = WIRE_FORMAT_VERSION, select_shared_settings(config.settings)
-        # The digest guards against mistakes only, so 56 bits suffice.
-        digest = hashlib.sha256(msgpack.encode(self._terms, order="sorted")).digest()[:7]
         own_levels = reversed(range(levels.MIN_LEVEL, levels.MAX_LEVEL + 1))
-        self._levels_by_name = {digest + bytes([level]): level for level in own_levels}
+        self._levels_by_name = {self._build_protocol_name(level): level for level in own_levels}
         carrier_class = DtlsCarrier if config.transport is TransportName.DTLS else TlsCarrier
         self._carrier = carrier_class(credentials, list(self._levels_by_name), self)
         self.change_driver = ChangeDriver(
@@ -431,6 +428,14 @@ class FieldTransport(Transport):
                 if change_count <= len(self._changes.signed_changes):
                     raise
 
+    def _encode_terms(self, own_levels: NodeLevels) -> bytes:
+        settings = select_shared_settings(self._config.settings)
+        return msgpack.encode(_Terms(WIRE_FORMAT_VERSION, settings, own_levels), order="sorted")
+
+    def _build_protocol_name(self, level: int) -> bytes:
+        """Hash the terms of a node with only `level`. It guards against mistakes, so 64 bits do."""
+        return hashlib.sha256(self._encode_terms(NodeLevels(level, level, level))).digest()[:8]
+
     def _get_link_level(self, session: Session) -> int:
         """Return 0 if the peer has other settings, or none of this release's levels."""
         return self._levels_by_name.get(session.channel.get_protocol_name(), 0)
@@ -442,7 +447,7 @@ class FieldTransport(Transport):
                 session.close()
 
     def _send_terms(self, session: Session) -> None:
-        terms = msgpack.encode((*self._terms, build_own_levels(self._level)))
+        terms = self._encode_terms(build_own_levels(self._level))
         self._send_control_record(session, encode_record(RecordKind.INCOMPATIBLE, 0, terms))
 
     def _reject_session(self, session: Session) -> None:
