@@ -147,6 +147,7 @@ class FieldTransport(Transport):
         """`initial_devices` holds the index range that `init` placed on each peer."""
         super().__init__(config, credentials, changes, listener)
         self._initial_devices = initial_devices
+        self._terms = WIRE_FORMAT_VERSION, select_shared_settings(config.settings)
         own_levels = reversed(range(levels.MIN_LEVEL, levels.MAX_LEVEL + 1))
         self._levels_by_name = {self._build_protocol_name(level): level for level in own_levels}
         carrier_class = DtlsCarrier if config.transport is TransportName.DTLS else TlsCarrier
@@ -429,8 +430,7 @@ class FieldTransport(Transport):
                     raise
 
     def _encode_terms(self, own_levels: NodeLevels) -> bytes:
-        settings = select_shared_settings(self._config.settings)
-        return msgpack.encode(_Terms(WIRE_FORMAT_VERSION, settings, own_levels), order="sorted")
+        return msgpack.encode(_Terms(*self._terms, own_levels), order="sorted")
 
     def _build_protocol_name(self, level: int) -> bytes:
         """Hash the terms of a node with only `level`. It guards against mistakes, so 64 bits do."""
