@@ -74,7 +74,7 @@ def run_export(
             if exports_candidates:
                 export_candidates(candidates, source, output_path, as_json)
                 return
-            if candidates and not as_json:
+            if candidates:
                 typer.echo(
                     f"warning: this data directory has {len(candidates):,} candidates that an "
                     "epoch which it lacks may have committed; export them with --candidates",
