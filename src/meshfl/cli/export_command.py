@@ -126,7 +126,9 @@ def describe_versions(versions: list[SavedVersion]) -> str:
 
 def plan_paths(versions: list[SavedVersion], output_path: Path) -> dict[Path, SavedVersion]:
     if not versions:
-        raise InputError("no version is saved here yet; wait for the first round to finish")
+        raise InputError(
+            "no version is saved here; export from a node that holds one, or wait for a round"
+        )
     if output_path.suffix.lower() != MODEL_SUFFIX:
         return {
             output_path / f"{quote(saved.cluster_id, '')}-v{saved.version}{MODEL_SUFFIX}": saved
