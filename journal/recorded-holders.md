@@ -81,6 +81,25 @@ Each node on a validation's path now writes its candidates once more than before
 `benchmarks/fault_campaign.py` passed 1,500 schedules with 57,288 saved versions, and 100 on radio with 4,378. Both ran before two last changes: the write before a
 paused cluster's promise, and the pull's larger budget for large models.
 
+## Independent record check
+
+A tester who did not write the change recorded clients' requests while real nodes failed, at e62e2187, on fleets of up to 36 devices.
+
+| Transport | Fault episodes | Requests | Saved versions |
+|---|---|---|---|
+| stream | 55 | 31,096 | 3,628 |
+| dtls | 28 | 26,097 | 1,294 |
+
+No model was lost, no chain forked, and no candidate was listed as saved. Nor did 348 simulated schedules or 6 real fleets whose disks were all replaced show any of these.
+**The checker still fails on two rules:**
+
+- "A ready witness lists its version" fails 9,321 times, each after that node lost its disk. A blank holder that is no replica is not refilled, by design. At every audit, each
+  version was on at least 3 nodes. The rule needs a replacement that counts copies.
+- "Converges within 60 s" failed in 1 of 33 checks on dtls: a blank replica was unready for 79 s. That fits 1 MB at the pull's rate, but the cause was not isolated.
+
+**One regression from 0.4.0:** a version is listed once one node has its commit. With a write delay of 0.1 s, the other holders had it only as a candidate in 4 of 4 tries. If only such a
+disk survives, `export --version` fails and `--candidates` is needed. The removed wave prevented this. In 4 of the 348 schedules, a node also kept candidates that were never decided.
+
 ## Tests that were replaced
 
 Paths are below `tests/`. Tests that are not listed kept their scenario and assertions. `list_missing_copies` changed for all of them: it required each
