@@ -40,7 +40,4 @@ def test_safety_does_not_depend_on_reliable_delivery(monkeypatch, seed):
 
     monkeypatch.setattr(Device, "receive_message", receive_unreliably)
     result = run_case(simulation)
-    # Devices that a lost beacon has left in a tree of their own also get no version.
-    is_stuck = any(rule == "stuck" for rule, _ in result.failures)
-    ignored_rules = LINK_LAYER_RULES | ({"no_version"} if is_stuck else set())
-    assert [failure for failure in result.failures if failure[0] not in ignored_rules] == []
+    assert [failure for failure in result.failures if failure[0] not in LINK_LAYER_RULES] == []

@@ -140,10 +140,11 @@ class Repair:
         elif waves.position.level < limit or waves.position.is_root or may_be_requester:
             is_broken = self.is_replacing_parent()
             self._port.send(source, self._build_reply(limit, waves.position.level, is_broken))
-        elif limit in self._deferred:
+        elif limit in self._deferred and source not in self._deferred[limit]:
             self._deferred[limit].append(source)
         else:
-            self._deferred[limit] = [source]
+            # A repeated request is forwarded again, or one lost reply would block `limit` for good.
+            self._deferred.setdefault(limit, [source])
             self._port.send(waves.position.parent, PathRequest(self._tree_id, limit))
 
     def handle_reply(self, source: int, reply: PathReply) -> None:
