@@ -130,3 +130,23 @@ def test_a_boot_waits_for_two_replicas_that_have_reported_unless_it_is_alone(rep
     node, clusters = Node(0, 0), (ClusterEntry(Version("c1", 5, 1), 3),)
     node.commit_epoch(build_epoch(5, (), b"", clusters, chains=(Chain("c1", (), replicas),)), True)
     assert node.is_ready() == expected
+
+
+def test_each_revocation_restarts_the_wait_until_a_record_excludes_its_device():
+    archive, clusters = Node(0, 0).archive, (ClusterEntry(Version("c1", 5, 1), 3),)
+    chains = (Chain("c1", (), (ChainReplica(1, 1), ChainReplica(2, 2))),)
+    steps = [
+        (5, range(6), [], None),
+        (5, range(6), [5], 6),
+        # Device 4 is revoked after it has answered the collect wave of epoch 6.
+        (6, range(5), [4, 5], 7),
+        (7, range(4), [4, 5], None),
+        # Another revocation with the same count of devices.
+        (7, range(4), [3, 5], 8),
+    ]
+    for number, roster, revoked, expected in steps:
+        epoch = build_epoch(number, roster, b"", clusters, chains=chains)
+        archive.awaited_number = readiness.compute_awaited_number(
+            archive, epoch, 0, BitMap(revoked), is_fresh=True
+        )
+        assert archive.awaited_number == expected

@@ -32,9 +32,6 @@ def count_decisions(simulation):
 def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(
     kind, nodes, start_time, request
 ):
-    if kind == "freeze":
-        reason = "the new root is 7 hops from the center, and centering starts at 8"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     options = SimulationOptions(profile=LINK_PROFILES["datacenter"])
     with Simulation(plan_light_fleet(LightFleet(900, 30), options)) as simulation:
         run = SimulatedRun(simulation, is_verbose=False)
@@ -49,6 +46,9 @@ def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(
         assert result["after_start"]["unsaved_count"] == result["after_end"]["unsaved_count"] == 0
         assert result["proposers"][1] == result["proposers"][2]
         assert len(list_roots(simulation)) == 1
+        if kind == "freeze":
+            reason = "the new root is 7 hops from the center, and centering starts at 8"
+            request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
         assert measure_tree(simulation)[1] <= planned_hop_count + 2
         unplanned_count = sum(
             device.waves.position.parent not in host.specs[index].uplinks

@@ -174,10 +174,15 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
         sent_bytes = list_sent_bytes(simulation)[root]
         [root_host] = [host for host in simulation.get_hosts().values() if root in host.specs]
         spec = root_host.specs[root]
-        # A sampled device starts a census on purpose. The number of waves so far decides which.
+        # The census samples 1 in `stride` devices to wake the root. Restart exactly that share,
+        # since a list with a larger one starts a census on purpose.
         header = root_host._devices[root].participant.task.request.header
         stride = header.census_plan.wake_stride
-        restarted = [i for i in leaves if (i + header.sequence) % stride][:: len(leaves) // 20]
+        sampled = [index for index in leaves if (index + header.sequence) % stride == 0]
+        others = sorted(set(leaves).difference(sampled))
+        sampled_count = 20 // stride
+        restarted = others[:: len(others) // 20][: 21 - sampled_count]
+        restarted += sampled[:: len(sampled) // sampled_count][:sampled_count]
         if prefers_neighbors:
             neighbors = sorted(set(spec.neighbors).intersection(leaves).difference(restarted))
             restarted[: len(neighbors)] = neighbors

@@ -4,6 +4,7 @@ import pytest
 
 from meshfl.archive import pull
 from meshfl.archive.wire.messages import RangeRequest, SearchReply
+from meshfl.archive.wire.round_coverage import decode_rounds
 from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -167,6 +168,29 @@ def test_only_a_blank_replica_pulls_and_each_version_arrives_once(received_messa
             rounds = [a.version.round for reply in replies.values() for a in reply.versions]
             expected_rounds = [*range(1, 9)] if node in replica_nodes else []
             assert [number for number in rounds if number < 9] == expected_rounds
+
+
+@pytest.mark.parametrize("seed", [0, 12])
+def test_a_blackout_after_failovers_causes_no_pull_of_older_versions(received_messages, seed):
+    with create_simulation(LightFleet(120, 6, 2), seed=seed) as simulation:
+        for round_number in (4, 8):
+            run_to_round(simulation, round_number)
+            [node] = [node for node, host in simulation.get_hosts().items() if host.get_proposers()]
+            simulation.apply_action(StopNode(node, "crash"))
+            run_to_round(simulation, round_number + 2)
+            simulation.apply_action(StartNode(node))
+        run_to_round(simulation, 24)
+        received_messages.clear()
+        for node in range(6):
+            restart_node(simulation, node)
+        for node in range(6):
+            run_until_ready(simulation, node)
+        requests = [m for *_, m in received_messages if isinstance(m, RangeRequest)]
+        assert all(decode_rounds(r).min() >= 23 for m in requests for r in m.rounds.values())
+        for node in range(6):
+            restart_node(simulation, node, "empty")
+            run_until_ready(simulation, node)
+    assert list_missing_copies(simulation, list_saves(simulation, 23)) == []
 
 
 def test_no_device_asks_in_a_fleet_without_faults(received_messages):
