@@ -3,6 +3,7 @@
 import ipaddress
 import math
 import random
+import re
 import ssl
 import threading
 import time
@@ -36,6 +37,8 @@ from meshfl.client.schema import (
 from meshfl.errors import InputError, MeshflError
 from meshfl.protocol.records import compute_hash
 
+# Some msgspec releases encode a Decimal that is not finite by its name.
+_NON_FINITE_JSON = re.compile(rb"null|NaN|Infinity")
 DEFAULT_TIMEOUT_SECONDS = 5.0
 # A request that an overloaded node refuses is repeated for this multiple of the client's timeout.
 RETRY_TIMEOUT_FACTOR = 6
@@ -152,9 +155,9 @@ def encode_readings(readings: Iterable[Reading | DeviceReading]) -> bytes:
         body = encoder.encode(readings)
     except (ValueError, OverflowError) as error:
         raise InputError(f"a reading cannot be encoded, and nothing was sent: {error}") from None
-    for index, reading in enumerate(readings if b"null" in body else ()):
+    for index, reading in enumerate(readings if _NON_FINITE_JSON.search(body) else ()):
         load = _get_load(reading)
-        if load is not None and encoder.encode(load) == b"null":
+        if load is not None and _NON_FINITE_JSON.search(encoder.encode(load)):
             raise InputError(
                 f"load_kw at index {index} is {load}, and nothing was sent; omit the reading of a "
                 "gap, or pass None to withdraw the load of that timestamp"
