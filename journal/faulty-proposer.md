@@ -77,3 +77,10 @@ with 3.9 times the best error. A device on which no model is finite now counts a
 ## Limits
 
 A relay that corrupts sums, or a node with many false updates, stays in the fleet. Its candidates are rejected, so the cluster keeps its best model and reports a pause.
+
+An independent test found these too:
+
+- If most sampled members have no finite forecast, the cluster pauses, as for any error in the model.
+- Finite but huge forecasts still report the highest loss for every model.
+- If a custom model's first version forecasts NaN on every member, no failure is counted, and the proposer keeps its role.
+- Both kinds of failure share a counter. After 8 rejections, the step-down took 8 unsolved rounds instead of 2.

@@ -142,3 +142,17 @@ def test_a_faulty_aggregator_stops_no_cluster():
         for node in set(range(5)) - set(find_proposer_nodes(simulation)):
             inject_fault(simulation, node, return_no_solution)
         run_to_round(simulation, 12, timeout_seconds=30)
+
+
+def test_a_faulty_proposer_stays_named_after_later_rejections(monkeypatch):
+    with start_simulation(LightFleet(20, 4, 1)) as simulation:
+        run_to_round(simulation, 3)
+        inject_fault(simulation, *find_proposer_nodes(simulation), return_no_solution)
+        run_rounds(simulation, 10)
+        [name] = list_failed_proposers(simulation)
+        losses = iter([2 * OPTIMAL_LOSS] * 4)
+        monkeypatch.setattr(
+            LightAggregation, "build_candidate", lambda *_: b"%r" % next(losses, OPTIMAL_LOSS)
+        )
+        run_rounds(simulation, 12)
+        assert list(list_failed_proposers(simulation)) == [name]

@@ -54,15 +54,15 @@ def has_enough_history(window: LoadWindow) -> NDArray[np.bool_]:
 def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:
     """Return each device's mean absolute error on the validation origins, in units of its scale.
 
-    The loss is bounded, but NaN if a forecast is.
+    The loss is bounded, but NaN if a forecast of positive weight is not finite.
     """
     origins = window.get_validation_origins()
     targets, is_target = window.get_targets()
     origin_weights = window.observed * window.draw_secret_weights()
     weights = is_target[:, :, origins] * origin_weights[:, None, origins]
-    errors = np.abs(forecasts[:, :, origins] - targets[:, :, origins]) * weights
-    losses = errors.sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1)
-    return np.asarray(losses.clip(MIN_VALIDATION_LOSS, MAX_VALIDATION_LOSS))
+    errors = np.where(weights > 0, np.abs(forecasts[:, :, origins] - targets[:, :, origins]), 0)
+    losses = (errors * weights).sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1)
+    return np.where(np.isfinite(errors).all(axis=(1, 2)), clip_losses(losses), np.nan)
 
 
 def clip_losses(losses: Floats) -> Floats:
