@@ -75,6 +75,18 @@ def test_a_damaged_model_costs_only_its_own_version(fleet, tmp_path):
     assert written_paths == {saved["path"] for saved in (second, *others)}
 
 
+def test_a_zeroed_root_page_costs_no_version(fleet, tmp_path):
+    data_directory = shutil.copytree(fleet.get_directory(0) / "data", tmp_path / "data")
+    command = "export", "--data-dir", data_directory, "--all", "--output", tmp_path / "models"
+    expected = run_json(*command)
+    shutil.rmtree(tmp_path / "models")
+    database = data_directory / "state.sqlite"
+    SqliteStore(database).close()
+    content = database.read_bytes()
+    database.write_bytes(content[:4096] + bytes(4096) + content[8192:])
+    assert run_json(*command) == expected
+
+
 def test_export_refuses_another_directory(tmp_path):
     with pytest.raises(InputError, match="pass a node's data directory"):
         run_command("export", "--data-dir", tmp_path)
