@@ -150,3 +150,8 @@ so no search was complete, and a rollback to an unknown version blocked its clus
 
 Two checks are weaker by design. A blank holder that is no replica gets no versions back, and a holder that missed the commit exports its version only
 with `--candidates`, without knowing which candidate was committed.
+
+## At full size
+
+At ac0aca10, `python benchmarks/time_to_model.py --devices 400000 --nodes 32 --sample 400 --seed 233 --rounds 20 --fault kill` saved all 160 versions, and
+promises 1 to 4 held. That single run had a model after 13.9 s. Of 2,484 forecast requests, 4 failed; one node was killed during the run.
