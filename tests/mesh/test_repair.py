@@ -24,6 +24,22 @@ def test_round_trips_of_an_orphan_whose_neighbors_all_refuse():
     assert round_trip_count == 4
 
 
+def test_a_repeated_path_request_is_forwarded_once_per_repair_time():
+    port, parent, child = Mock(), 1, 2
+    waves = Waves(port, hop_seconds=0.065)
+    waves.position.enter_tree(tree_id=1, parent=parent, level=5.0)
+    repair = Repair(port, waves, Mock(), tree_id=1, on_finished=Mock(), may_detour=Mock())
+    request, forward_counts = PathRequest(tree_id=1, level_limit=3.0), []
+    for repair_count in (0, 0.2, 0.9, 1, 1.9):
+        port.get_time.return_value = repair_count * waves.get_repair_seconds()
+        repair.handle_request(child, request)
+        forward_counts.append(port.send.call_count)
+    assert forward_counts == [1, 1, 1, 2, 2]
+    port.send.assert_called_with(parent, request)
+    repair.handle_reply(parent, PathReply(tree_id=1, level_limit=3.0, level=2.0))
+    assert list(port.multicast.call_args.args[0]) == [child]
+
+
 def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_election():
     def build_beacon(tree_id, term):
         return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 0, 1, 0, 0, (), is_pending=False)

@@ -61,6 +61,14 @@ class _Search:
     awaited: set[int] = field(default_factory=set)
 
 
+@dataclass(slots=True)
+class _Deferred:
+    # The neighbors whose requests wait for the parent's reply. The values are unused.
+    sources: dict[int, None] = field(default_factory=dict)
+    # No further request is forwarded before this time.
+    repeat_time: float = -math.inf
+
+
 class Repair:
     __slots__ = (
         "_deferred",
@@ -91,8 +99,8 @@ class Repair:
         self._on_finished = on_finished
         self._may_detour = may_detour
         self._search: _Search | None = None
-        # By level limit, the neighbors whose requests wait for the parent's reply.
-        self._deferred: dict[float, list[int]] = {}
+        # By level limit.
+        self._deferred: dict[float, _Deferred] = {}
         # The level limit and the index of the orphan for which this device seeks a path.
         self._detour: tuple[float, int] | None = None
 
@@ -140,12 +148,14 @@ class Repair:
         elif waves.position.level < limit or waves.position.is_root or may_be_requester:
             is_broken = self.is_replacing_parent()
             self._port.send(source, self._build_reply(limit, waves.position.level, is_broken))
-        elif limit in self._deferred and source not in self._deferred[limit]:
-            self._deferred[limit].append(source)
         else:
-            # A repeated request is forwarded again, or one lost reply would block `limit` for good.
-            self._deferred.setdefault(limit, [source])
-            self._port.send(waves.position.parent, PathRequest(self._tree_id, limit))
+            deferred, now = self._deferred.setdefault(limit, _Deferred()), self._port.get_time()
+            deferred.sources[source] = None
+            # Without a repeat, one lost reply would block `limit` for good. Without the delay, a
+            # request would circulate in a parent cycle.
+            if now >= deferred.repeat_time:
+                deferred.repeat_time = now + waves.get_repair_seconds()
+                self._port.send(waves.position.parent, PathRequest(self._tree_id, limit))
 
     def handle_reply(self, source: int, reply: PathReply) -> None:
         waves, limit = self._waves, reply.level_limit
@@ -262,4 +272,4 @@ class Repair:
 
     def _answer_deferred(self, limit: float, is_broken: bool) -> None:
         reply = self._build_reply(limit, self._waves.position.level, is_broken)
-        self._port.multicast(self._deferred.pop(limit), reply)
+        self._port.multicast(self._deferred.pop(limit).sources, reply)
