@@ -17,8 +17,12 @@ class _Row(NamedTuple):
     location: str
     device_id: str
     neighbors: list[str]
-    node: str
-    address: str
+    # Each further field is an optional column of an enrollment.
+    node: str = ""
+    address: str = ""
+
+
+_OPTIONAL_COLUMNS = list(_Row._field_defaults)
 
 
 def split_identifiers(texts: Iterable[str], known_ids: Container[str | None]) -> list[str]:
@@ -50,16 +54,18 @@ def open_new_devices(
     path: Path, existing_ids: Iterable[str | None], revoked_ids: Container[str]
 ) -> Iterator[list[NewDevice]]:
     """Like open_device_ids. A device may have several rows, each with further neighbors."""
-    rows = _read_rows(path, ["device_id", "neighbors"], ["node", "address"])
+    rows = _read_rows(path, ["device_id", "neighbors"], _OPTIONAL_COLUMNS)
     rows = _resolve_identifiers(rows, existing_ids, revoked_ids)
+    ratings_kw = _map_ratings(path, rows)
     devices: dict[str, NewDevice] = {}
-    for location, device_id, neighbors, node, address in rows:
+    for location, device_id, neighbors, node, address, *_ in rows:
         earlier = devices.get(device_id, NewDevice(device_id, []))
         device = devices[device_id] = NewDevice(
             device_id,
             [*earlier.neighbor_ids, *neighbors],
             earlier.node_name or node or None,
             earlier.address or address or None,
+            ratings_kw.get(device_id),
         )
         if node not in ("", device.node_name) or address not in ("", device.address):
             raise InputError(f"{location}: the rows of {device_id!r} differ in node or address")
@@ -67,11 +73,22 @@ def open_new_devices(
         yield list(devices.values())
 
 
+@contextmanager
+def open_ratings(path: Path) -> Iterator[dict[str, float | None]]:
+    """Like open_device_ids. An empty cell of `rating_kw` gives None."""
+    from meshfl.readings.tables import open_named_columns
+
+    open_named_columns(path, "device_id", "rating_kw")
+    rows = _read_rows(path, ["device_id"], [])
+    with _locate_field_errors(rows):
+        yield _map_ratings(path, rows)
+
+
 def resolve_new_device(
     device: NewDevice, existing_ids: Iterable[str | None], revoked_ids: Container[str]
 ) -> NewDevice:
     """Return `device` with its identifiers split and spelled as those of a row of a file."""
-    row = _Row("", device.device_id, list(device.neighbor_ids), "", "")
+    row = _Row("", device.device_id, list(device.neighbor_ids))
     [row] = _resolve_identifiers([row], existing_ids, revoked_ids)
     return device._replace(device_id=row.device_id, neighbor_ids=row.neighbors)
 
@@ -95,11 +112,24 @@ def _read_rows(path: Path, required_names: list[str], optional_names: list[str])
     else:
         locations = [f"{path}, line {number}" for number in table.list_line_numbers(present)]
     return [
-        _Row(location, device_id, [neighbors], node, address)
-        for location, (device_id, neighbors, node, address) in zip(
+        _Row(location, device_id, [neighbors], *optional_cells)
+        for location, (device_id, neighbors, *optional_cells) in zip(
             chain(locations, repeat(str(path))), rows.values(), strict=False
         )
     ]
+
+
+def _map_ratings(path: Path, rows: list[_Row]) -> dict[str, float | None]:
+    """One of a device's rows suffices to give its rating."""
+    from meshfl.readings.device_columns import read_ratings
+
+    ratings_kw: dict[str, float | None] = {}
+    device_rows = (row for row in rows if row.device_id)
+    for row, rating_kw in zip(device_rows, read_ratings(path) or (), strict=False):
+        ratings_kw[row.device_id] = ratings_kw.get(row.device_id) or rating_kw
+        if rating_kw not in (None, ratings_kw[row.device_id]):
+            raise InputError(f"{row.location}: the rows of {row.device_id!r} differ in rating_kw")
+    return ratings_kw
 
 
 def _resolve_identifiers(

@@ -26,6 +26,7 @@ from meshfl.admin.node_records import (
     has_remote_api,
     move_node,
 )
+from meshfl.admin.ratings import Ratings, assign_ratings, get_ratings_path, write_ratings
 from meshfl.admin.registry import (
     NodeRecord,
     OperatorState,
@@ -69,6 +70,7 @@ class NewDevice(NamedTuple):
     # An existing node; or else the mesh address of a new one, which a local fleet may omit.
     node_name: str | None = None
     address: str | None = None
+    rating_kw: float | None = None
 
 
 class FleetIndex:
@@ -153,9 +155,31 @@ def enroll_devices(
         adjust_device_count(record, 1)
         registry.device_ids.append(device.device_id)
     build_change = partial(build_enrollment_batch, specs=specs, get_contact=fleet.get_contact)
+    hosts = {spec.device_id: fleet.hosts[spec.index] for spec in specs}
+    rated_records = assign_ratings({d.device_id: d.rating_kw for d in devices}, hosts)
     _provision_nodes(state, new_records, build_change)
+    for record in rated_records:
+        if record.entry.name in fleet.nodes:
+            write_ratings(record)
     state.save_registry()
-    return [fleet.hosts[spec.index].entry for spec in specs]
+    return [record.entry for record in hosts.values()]
+
+
+def rate_devices(state: OperatorState, ratings_kw: Ratings) -> list[Path]:
+    """Set or remove the ratings of enrolled devices. Return the files that have changed."""
+    fleet, hosts = FleetIndex(state.registry), {}
+    resolved: dict[str, float | None] = {}
+    for name, rating_kw in ratings_kw.items():
+        index = fleet.find_device(name)
+        device_id = state.registry.device_ids[index] or name
+        if resolved.setdefault(device_id, rating_kw) != rating_kw:
+            raise FieldError(f"the rows of {device_id!r} differ in rating_kw", "device_id", name)
+        hosts[device_id] = fleet.hosts[index]
+    records = assign_ratings(resolved, hosts)
+    for record in records:
+        write_ratings(record)
+    state.save_registry()
+    return list(map(get_ratings_path, records))
 
 
 def replace_device(

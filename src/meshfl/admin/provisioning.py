@@ -3,7 +3,7 @@
 import os
 import shutil
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
 from itertools import chain
@@ -57,6 +57,8 @@ class FleetTopology(Topology, Protocol):
     @property
     def link_survey(self) -> LinkSurvey: ...
 
+    def load_ratings(self) -> Mapping[str, float]: ...
+
 
 def provision_fleet(
     fleet: FleetTopology,
@@ -78,6 +80,7 @@ def provision_fleet(
     """
     state_directory = state_directory.absolute()
     _check_no_state(state_directory)
+    ratings_kw = fleet.load_ratings()
     sites = plan_sites(node_count, hosts, api_port, remote_api)
     domains = [site.failure_domain for site in sites]
     if transport is None:
@@ -97,7 +100,9 @@ def provision_fleet(
         if first_rows is not None and len(first_rows) < len(placement.rows):
             indexes = placement.rows.argsort()[first_rows].tolist()
             state.registry.first_roster = build_epoch(0, indexes).encoded_roster
-        nodes = _register_nodes(state, fleet.path, settings, placement, sites, transport)
+        nodes = _register_nodes(
+            state, fleet.path, settings, placement, sites, transport, ratings_kw
+        )
         write_node_directories(state, nodes, len(sites), report_progress)
         state.save_registry()
     return state.entries
@@ -210,6 +215,7 @@ def _register_nodes(
     placement: Placement,
     sites: list[Site],
     transport: TransportName,
+    ratings_kw: Mapping[str, float],
 ) -> Iterator[tuple[NodeRecord, EncodedProvisioning]]:
     """Add each node to the registry, and yield the content of its directory."""
     create_config = partial(
@@ -240,6 +246,9 @@ def _register_nodes(
             initial_specs=Raw(encoded_specs),
             serial=state.registry.allocate_serial(),
         )
+        if ratings_kw:
+            device_ids = placement.device_ids[slice(*ranges[node])]
+            record.ratings_kw = {key: ratings_kw[key] for key in device_ids if key in ratings_kw}
         state.registry.nodes.append(record)
         yield (
             record,

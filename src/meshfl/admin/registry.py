@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
-from msgspec import Raw, Struct, msgpack, toml
+from msgspec import Raw, Struct, json, msgpack, toml
 from msgspec.structs import replace
 
 from meshfl.admin.authority import (
@@ -60,6 +60,8 @@ class NodeRecord(Struct, kw_only=True):
     serial: int = 0
     # The `config`, `entry` and `public_key` before each replacement, in case it is discarded.
     predecessors: list[tuple[NodeConfig, NodeEntry, bytes]] = []
+    # The content of RATINGS_FILE.
+    ratings_kw: dict[str, float] = {}
 
     def save_predecessor(self) -> None:
         self.predecessors.append((self.config, self.entry, self.public_key))
@@ -202,6 +204,8 @@ def write_node_directory(
     create_file(directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
     create_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))
     create_file(directory / files.CONFIG_FILE, toml.encode(record.config))
+    if record.ratings_kw:
+        create_file(directory / files.RATINGS_FILE, json.encode(record.ratings_kw))
 
 
 def issue_certificate(

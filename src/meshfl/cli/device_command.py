@@ -55,7 +55,8 @@ def run_enroll(
         typer.Option(
             "--from",
             metavar="FILE",
-            help="Table of many devices: device_id, neighbors, and optionally node or address.",
+            help="Table of many devices: device_id, neighbors, and optionally node or address, and "
+            "rating_kw.",
         ),
     ] = None,
     api_port: ApiPortOption = None,
@@ -66,6 +67,7 @@ def run_enroll(
     from meshfl.admin.life_cycle import FleetIndex, NewDevice, enroll_devices
     from meshfl.admin.mesh_graph import find_unattached_devices
     from meshfl.client.status import format_names
+    from meshfl.node.config import RATINGS_FILE
 
     if (device_id is None) == (path is None) or (path and (neighbors or node or address)):
         raise InputError("give either DEVICE_ID with --neighbors, or --from FILE")
@@ -78,6 +80,9 @@ def run_enroll(
             print(f"Enrolled devices: {len(entries):,}. Their nodes: {len(set(entries)):,}.")
             if any(device.node_name is None for device in devices):
                 print(f"New nodes are at the end of {state / 'nodes.json'}, in the file's order.")
+            pairs = zip(devices, entries, strict=True)
+            if configs := {e.config for d, e in pairs if d.node_name and d.rating_kw}:
+                _report_ratings(sorted(Path(config).with_name(RATINGS_FILE) for config in configs))
             if names := find_unattached_devices({d.device_id: d.neighbor_ids for d in devices}):
                 typer.echo(
                     f"warning: {format_names(names)} have no route to the mesh, and forecast "
@@ -92,6 +97,35 @@ def run_enroll(
         print(f"Enrolled {device.device_id} on {entry.name} ({entry.api_url}).")
         if node is None:
             print(f"Start it with: meshfl node {shlex.quote(entry.config)}")
+
+
+@app.command("rate")
+def run_rate(
+    state: StateOption,
+    path: Annotated[
+        Path,
+        typer.Option(
+            "--from",
+            metavar="FILE",
+            help="Table with device_id and rating_kw. An empty cell removes a rating.",
+        ),
+    ],
+) -> None:
+    """Set the transformers' ratings for `meshfl overloads`. They never cross the mesh."""
+    from meshfl.admin.device_files import open_ratings
+    from meshfl.admin.life_cycle import rate_devices
+    from meshfl.admin.registry import open_operator_state
+
+    with open_ratings(path) as ratings_kw, open_operator_state(state) as operator:
+        _report_ratings(rate_devices(operator, ratings_kw))
+
+
+def _report_ratings(paths: list[Path]) -> None:
+    if not paths:
+        print("No rating has changed.")
+        return
+    print(*paths, sep="\n")
+    print("If a node runs from a copy of its directory, copy its file there. No restart is needed.")
 
 
 @app.command("replace")

@@ -30,6 +30,8 @@ PROVISIONING_FILE = "devices.msgpack"
 CHANGES_FILE = "changes.msgpack"
 # Written by `meshfl upgrade`: the ProvisioningHeader.peer_devices that release 0.1 lacks.
 PEER_DEVICES_FILE = "peers.msgpack"
+# The rating in kW of each device of the node that has one, by identifier.
+RATINGS_FILE = "ratings.json"
 CERTIFICATE_FILE = "node.crt"
 KEY_FILE = "node.key"
 WRITE_TOKEN_FILE = "write.token"

@@ -97,6 +97,14 @@ class Fleet:
             self._labels[column] = read_labels(path, self.device_ids, column)
         return list(self._labels[column])
 
+    def load_ratings(self) -> dict[str, float]:
+        """Return the `rating_kw` of the devices that have one, by identifier."""
+        from meshfl.readings.device_columns import read_ratings
+
+        if (ratings_kw := read_ratings(self.path / "devices.csv")) is None:
+            return {}
+        return {name: kw for name, kw in zip(self.device_ids, ratings_kw, strict=True) if kw}
+
     @contextmanager
     def prefetch_topology(self) -> Iterator[None]:
         """Read the devices and links on a thread. Their next use raises any error again."""

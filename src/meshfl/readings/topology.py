@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from pathlib import Path
@@ -205,12 +205,17 @@ def write_topology(
     positions: NDArray[np.float64] | None,
     links: NDArray[np.int64],
     survey: LinkSurvey = NO_SURVEY,
+    columns: Mapping[str, pa.Array] | None = None,
 ) -> None:
+    """`columns` are further columns of devices.csv, by name."""
     identifiers = pa.array(device_ids, pa.string())
     axes = {} if positions is None else {"x": positions[:, 0], "y": positions[:, 1]}
-    write_csv(directory / "devices.csv", {"device_id": identifiers, **axes})
-    columns = {"source": identifiers.take(links[:, 0]), "target": identifiers.take(links[:, 1])}
+    write_csv(directory / "devices.csv", {"device_id": identifiers, **axes, **(columns or {})})
+    link_columns = {
+        "source": identifiers.take(links[:, 0]),
+        "target": identifiers.take(links[:, 1]),
+    }
     for name, values in survey._asdict().items():
         if values is not None:
-            columns[name] = pa.array(values, mask=np.isnan(values))
-    write_csv(directory / "links.csv", columns)
+            link_columns[name] = pa.array(values, mask=np.isnan(values))
+    write_csv(directory / "links.csv", link_columns)

@@ -10,6 +10,7 @@ import numpy as np
 
 from meshfl.errors import InputError
 from meshfl.readings.components import label_components
+from meshfl.readings.device_columns import read_optional_columns
 from meshfl.readings.files import write_fleet_file
 from meshfl.readings.fleet import FLEET_FILE_NAMES, create_fleet_directory
 from meshfl.readings.importing.cleaning import Cleaner
@@ -150,9 +151,10 @@ def _choose_zone(readings: RawReadings, clock_zone: str | None) -> str:
 def _write_mesh(
     directory: Path, meter_ids: list[str], options: ImportOptions, readings: RawReadings
 ) -> None:
-    device_ids, positions = meter_ids, None
+    device_ids, positions, columns = meter_ids, None, None
     if options.devices_path:
         device_ids, positions = read_devices(options.devices_path, parse_normalized_identifiers)
+        columns = read_optional_columns(options.devices_path)
         if missing := set(meter_ids).difference(device_ids):
             raise InputError(
                 f"{options.devices_path} lacks {len(missing)} of the meters, "
@@ -183,7 +185,7 @@ def _write_mesh(
             f"No mesh was given (--links), so a mesh of {len(links):,} links was synthesized "
             f"from {basis} positions."
         )
-    write_topology(directory, device_ids, positions, links, survey)
+    write_topology(directory, device_ids, positions, links, survey, columns)
     if options.labels_path:
         labels = read_labels(
             options.labels_path, device_ids, parse_ids=parse_normalized_identifiers

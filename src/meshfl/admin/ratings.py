@@ -1,0 +1,43 @@
+"""Assigns the transformers' ratings. Each is written only into the directory of its device's node.
+
+A signed change reaches every node, so none holds a rating.
+"""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec import json
+
+from meshfl.admin.registry import NodeRecord
+from meshfl.node.config import RATINGS_FILE
+from meshfl.storage.files import sync_directory, write_file
+
+# By device identifier. None removes a rating.
+Ratings = Mapping[str, float | None]
+
+
+def assign_ratings(ratings_kw: Ratings, hosts: Mapping[str, NodeRecord]) -> list[NodeRecord]:
+    """Edit the records in `hosts`, which is keyed like `ratings_kw`. Return the changed ones."""
+    changed = {}
+    for device_id, rating_kw in ratings_kw.items():
+        record = hosts[device_id]
+        if record.ratings_kw.get(device_id) == rating_kw:
+            continue
+        changed[record.entry.name] = record
+        if rating_kw is None:
+            del record.ratings_kw[device_id]
+        else:
+            record.ratings_kw[device_id] = rating_kw
+    return list(changed.values())
+
+
+def get_ratings_path(record: NodeRecord) -> Path:
+    return Path(record.entry.config).with_name(RATINGS_FILE)
+
+
+def write_ratings(record: NodeRecord) -> None:
+    """The operator may have moved the node's directory to its machine."""
+    path = get_ratings_path(record)
+    path.parent.mkdir(exist_ok=True)
+    write_file(path, json.encode(record.ratings_kw))
+    sync_directory(path.parent)

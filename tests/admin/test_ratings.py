@@ -1,0 +1,117 @@
+"""A rating reaches the directory of its device's node, and no other file that a node gets."""
+
+import json
+import struct
+import zlib
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+
+from meshfl import api
+from meshfl.admin.device_files import open_new_devices, open_ratings
+from meshfl.admin.life_cycle import enroll_devices, rate_devices, replace_device
+from meshfl.admin.registry import open_operator_state
+from meshfl.errors import InputError
+from meshfl.node.config import RATINGS_FILE, read_node_list, read_provisioning
+from meshfl.node.ratings import RatingsFile
+from meshfl.readings.device_columns import read_optional_columns, read_ratings
+from meshfl.readings.importing.importer import import_fleet
+from meshfl.readings.importing.options import ImportOptions
+
+RATINGS_KW = {"a": 250.0, "b": 400.5, "d": 630.0}
+
+
+@pytest.fixture
+def state_directory(tmp_path):
+    export_path, devices_path = tmp_path / "export.csv", tmp_path / "list.csv"
+    rows = (f"{name},2025-01-01T0{hour}:00:00Z,{hour}\n" for name in "abcd" for hour in range(9))
+    export_path.write_text("device_id,timestamp,load_kw\n" + "".join(rows))
+    devices_path.write_text("Device ID;Rating (kW)\nd;630\n;\nc;\nb;400,5\na;250\n")
+    import_fleet([export_path], tmp_path / "fleet", ImportOptions(devices_path=devices_path))
+    api.init_fleet(tmp_path / "fleet", tmp_path / "state", node_count=2)
+    return tmp_path / "state"
+
+
+def load_ratings(entry):
+    return RatingsFile(Path(entry.config)).load_ratings()
+
+
+def merge_ratings(state_directory):
+    entries = read_node_list(state_directory)
+    return {key: value for entry in entries for key, value in load_ratings(entry).items()}
+
+
+def test_init_gives_each_node_only_its_ratings(state_directory):
+    for entry in read_node_list(state_directory):
+        device_ids = {spec.device_id for spec in read_provisioning(entry.config).specs}
+        assert load_ratings(entry) == {k: v for k, v in RATINGS_KW.items() if k in device_ids}
+    assert merge_ratings(state_directory) == RATINGS_KW
+
+
+def test_enrollment_signs_no_rating(state_directory, tmp_path):
+    path = tmp_path / "new.csv"
+    path.write_text(
+        "device_id,neighbors,node,rating_kw\ne,a,node-0,\ne,b,,123.25\nf,a,,77.75\ng,a,,\n"
+    )
+    with open_operator_state(state_directory) as state:
+        with open_new_devices(path, state.registry.device_ids, ()) as devices:
+            entries = enroll_devices(state, devices)
+        body, _ = msgpack.decode(state.registry.changes[-1])
+    body = zlib.decompress(body) if body.startswith(b"\x78") else body
+    assert load_ratings(entries[0])["e"] == 123.25
+    assert [load_ratings(entry) for entry in entries[1:]] == [{"f": 77.75}, {}]
+    assert b"node-0" in body
+    assert not any(struct.pack(">d", rating_kw) in body for rating_kw in (123.25, 77.75))
+
+
+def test_changed_ratings_reach_a_running_node_and_its_replacement(state_directory, tmp_path):
+    files = [RatingsFile(Path(entry.config)) for entry in read_node_list(state_directory)]
+    assert sum(len(file.load_ratings()) for file in files) == 3
+    (path := tmp_path / "ratings.csv").write_text("device_id,rating_kw\na,\nc,100\nd,1000\n")
+    expected = {"b": 400.5, "c": 100, "d": 1000}
+    with open_operator_state(state_directory) as state, open_ratings(path) as ratings_kw:
+        assert rate_devices(state, ratings_kw)
+        assert rate_devices(state, ratings_kw) == []
+    assert {**files[0].load_ratings(), **files[1].load_ratings()} == expected
+    with open_operator_state(state_directory) as state:
+        replace_device(state, "c", whole_node=True)
+    assert merge_ratings(state_directory) == expected
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ("device_id,rating_kw\na,1\nx,5\n", "line 3: the fleet has no device 'x'"),
+        ("device_id,rating_kw\na,1\na,2\n", "line 3: the rows of 'a' differ in rating_kw"),
+        ("device_id,rating_kva\na,1\n", "rating_kw"),
+        ("device_id,rating_kw\na,1\n\nb,0\n", "line 4: the rating_kw '0' is no positive number"),
+        ("device_id,rating_kw\na,-4\n", "line 2: .* no positive number"),
+        ("device_id,rating_kw\na,400 kVA\n", "line 2: .* without a unit"),
+        ("device_id;rating_kw\na;630\nb;1.600\n", "line 3: the rating_kw '1.600' is ambiguous"),
+    ],
+)
+def test_invalid_table_changes_no_rating(state_directory, tmp_path, content, message):
+    (path := tmp_path / "ratings.csv").write_text(content)
+    with (
+        pytest.raises(InputError, match=message),
+        open_operator_state(state_directory) as state,
+        open_ratings(path) as ratings_kw,
+    ):
+        rate_devices(state, ratings_kw)
+    assert merge_ratings(state_directory) == RATINGS_KW
+
+
+def test_damaged_file_is_reported_until_it_is_repaired(tmp_path):
+    path, file = tmp_path / RATINGS_FILE, RatingsFile(tmp_path / "node.toml")
+    path.write_text('{"a": 2')
+    assert file.load_ratings() == {}
+    assert RATINGS_FILE in file.problem
+    path.write_text(json.dumps({"a": 25}))
+    assert (file.load_ratings(), file.problem) == ({"a": 25}, None)
+
+
+def test_optional_columns_skip_rows_without_a_device(tmp_path):
+    (path := tmp_path / "devices.csv").write_text("device_id,region,x\na,007,1\n,,\nb,,2\n")
+    assert read_optional_columns(path)["region"].to_pylist() == ["007", ""]
+    assert read_ratings(path) is None
