@@ -29,7 +29,7 @@ stores its number in a row and then in a 12-byte file. That costs one more page 
 Recording the log's size instead was rejected on paper: a reused log keeps its size, and SQLite shrinks it too.
 
 **Later.** Salvaging an interrupted commit did lose readings, so the counter now
-[decides what is damaged](interrupted-commit.md). See also [truncated logs](truncated-log.md).
+[decides what is damaged](bugs/interrupted-commit.md). See also [truncated logs](bugs/truncated-log.md).
 
 ## A truncated store
 

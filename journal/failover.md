@@ -105,7 +105,7 @@ lose replies on purpose: the wave then ends within 1 s, or within 2 s if the rep
 
 In 101 rounds on 100 machines, one sample failed three times before the wide wave, which added 0.4 s.
 In simulations, such samples reach one or two members of the cluster. The quota probably follows the collect wave's member counts into a
-subtree whose members have moved. See [the fix](small-validation-samples.md).
+subtree whose members have moved. See [the fix](bugs/small-validation-samples.md).
 
 ## Late replies
 

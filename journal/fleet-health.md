@@ -46,4 +46,4 @@ total travelled with the record that ended the pause. Recovering and overdue dev
 
 A first version required a restarted device to hold its marker. The reply is often still in flight, so
 30 of 120 simulated devices stayed "recovering". A device that the record does not confirm hastens the
-next round, which corrects the report. Training devices were grouped only later: see [late-pause.md](late-pause.md).
+next round, which corrects the report. Training devices were grouped only later: see [late-pause.md](bugs/late-pause.md).

@@ -44,14 +44,14 @@ A step multiplies the base load too, which no appliance does. A hidden Markov fi
 with the device's own distribution for that time of day, under 22 gains. It forecast 0.60 of a tripled load after one
 hour and 0.91 after two. It was removed:
 
-- A higher base load looks the same, so it multiplied [appliances](added-load-multiplies-appliances.md) and
-  [working loads](standby-multiplies-working-load.md). An unchanged household was forecast at 11 kW for 1.8 kW, instead of 4.
+- A higher base load looks the same, so it multiplied [appliances](bugs/added-load-multiplies-appliances.md) and
+  [working loads](bugs/standby-multiplies-working-load.md). An unchanged household was forecast at 11 kW for 1.8 kW, instead of 4.
 - It raised the Swiss households' MAE by 2%, their RMSE by 3% and their forecast total by 1.8%, and doubled the replay's CPU time.
 - Its constants had been selected to pass the generated tests of steps and cold days, with small margins.
 
 | Variant | Result |
 |---|---|
-| A gain never raises a forecast above the last day's readings | In [the sweep](added-constant-load.md#sweep-of-episodes), a workshop still got 261 kW for 97, instead of 86, and a household's MAE rose by half |
+| A gain never raises a forecast above the last day's readings | In [the sweep](bugs/added-constant-load.md#sweep-of-episodes), a workshop still got 261 kW for 97, instead of 86, and a household's MAE rose by half |
 | One forecast, always from the divided readings | No bias on real meters, but it absorbed a cold day: the next day's total was 18% too low |
 | Every reading counts at once | 0.76 after one hour, but a lone spike became a step |
 | A cap on a lone reading's evidence | A spike of 3 times the peak still moved the median household by 2.5 times its mean load |

@@ -150,7 +150,7 @@ One run each. The first two preceded the release's last changes to the protocol.
 | `feeders`, 20,000 devices, seed 3 | 44 devices violated P4 | No violation, and a lag of at most 1 round |
 | `feeders`, 2,000 devices, seed 205, no uplinks | No model in 600 s | 245 s |
 
-These runs found [held marker requests](markers-in-choice-waves.md) and [a storm of witness polls](witness-poll-storm.md).
+These runs found [held marker requests](bugs/markers-in-choice-waves.md) and [a storm of witness polls](bugs/witness-poll-storm.md).
 The causes of the last two rows' former results were not traced. Any protocol change alters a seed's trace, so one run does
 not show that those causes are gone.
 

@@ -31,7 +31,7 @@ Peak memory of a one-device node, and the slowest `/healthz`, by concurrent post
 
 **Wrong guess: that a refused post costs nothing.** Most clients send the whole body before they read, and
 aiohttp drains it through a buffer of 0.5 MB per connection. Closing instead would show them a reset, and
-no 503. The first reads of each connection were still buffered: see [post-flood-memory.md](post-flood-memory.md).
+no 503. The first reads of each connection were still buffered: see [post-flood-memory.md](bugs/post-flood-memory.md).
 
 ## Stored fits
 

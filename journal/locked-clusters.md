@@ -8,9 +8,9 @@ issues came from it:
 
 | Case | Result |
 |---|---|
-| New devices joined a cluster that was cut off, with or without a history | They became its majority and [took its chain](frozen-cluster-absorbs-new-devices.md) |
-| A member booted without its readings, or returned after `recover` | It counted as new, and [left its frozen cluster](late-readings-dissolve-frozen-cluster.md) |
-| A new sensor restarted, or its first signature was an outlier | It counted as established, and [stayed with another kind](freeze-excludes-new-sensors.md) |
+| New devices joined a cluster that was cut off, with or without a history | They became its majority and [took its chain](bugs/frozen-cluster-absorbs-new-devices.md) |
+| A member booted without its readings, or returned after `recover` | It counted as new, and [left its frozen cluster](bugs/late-readings-dissolve-frozen-cluster.md) |
+| A new sensor restarted, or its first signature was an outlier | It counted as established, and [stayed with another kind](bugs/freeze-excludes-new-sensors.md) |
 
 Four repairs of the flag had failed: storing it, keeping it longer (twice), and keeping outliers out of absent clusters.
 

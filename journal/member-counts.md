@@ -150,4 +150,4 @@ Other campaigns were not run on this change.
 One stall was avoidable: a surplus under an eighth never got a roll call. Now a paused cluster gets one whenever it can end the
 pause. A cluster that trains gets one only if no more members answer than one epoch fills labels.
 
-A [choice wave](death-in-partition-epoch.md) has since replaced the estimate and the upper bound.
+A [choice wave](bugs/death-in-partition-epoch.md) has since replaced the estimate and the upper bound.

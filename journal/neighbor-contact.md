@@ -1,9 +1,9 @@
 # One rule for contact on field links
 
 **Problem.** Five faults had one cause: contact depended on a single probe, or on a schedule that the other end had
-forgotten. They are [a restarted relay](child-of-restarted-relay.md), [a moved relay](leaf-of-moved-relay.md), [a
-healed link](healed-link.md), [unused links](majority-on-unused-links.md) and [a rolling
-restart](rolling-restart-quorum.md).
+forgotten. They are [a restarted relay](bugs/child-of-restarted-relay.md), [a moved relay](bugs/leaf-of-moved-relay.md), [a
+healed link](bugs/healed-link.md), [unused links](bugs/majority-on-unused-links.md) and [a rolling
+restart](bugs/rolling-restart-quorum.md).
 
 **Rule.** `mesh/contact.py` tries each link that may lead to a missing device, at a rate that follows the round
 interval. It replaces the search of [an earlier entry](mesh-rules.md#the-search-for-absent-neighbors), and the

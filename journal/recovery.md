@@ -15,7 +15,7 @@ an old node back in. The options below were compared by reasoning, and the chose
 | **max(highest known, the clock) + 10¹²** | Covers 31 years at 1,000 epochs a second, or a million fleet-wide restarts; about 9,000 recoveries below 2⁵³ |
 
 `generations.json` counts as known, so a second recovery from an old backup also starts higher.
-[lost-generations.md](lost-generations.md) covers the loss of that file.
+[lost-generations.md](bugs/lost-generations.md) covers the loss of that file.
 
 ## Roster
 

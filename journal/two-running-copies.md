@@ -6,7 +6,7 @@
 majority with its copy. Both saved different models under the same names.
 
 **Cause.** An epoch confirmed the copy without ending the original's confirmation, and a vote names an index, not a boot.
-Both have one key, and so [one incarnation](replaced-key-votes.md). The duplicate detector needs a neighbor that reaches
+Both have one key, and so [one incarnation](bugs/replaced-key-votes.md). The duplicate detector needs a neighbor that reaches
 both.
 
 **Fix.** The roster names one boot per node and incarnation. A record confirms no other, and ends the confirmation and
@@ -14,7 +14,7 @@ the voucher of any other. A boot's claim travels with its request for a marker, 
 still does. A claim from before the present name is ignored, so a dead boot cannot displace its successor.
 A root that joins another tree drops its claims. One that stays a root may still name a copy that has stopped; the
 original then counts as restarted, until the next epoch. That can delay training but forks nothing, since a name only ends confirmations.
-A [bare majority](stopped-copy-pauses-bare-majority.md) that needs the original does not decide such a record.
+A [bare majority](bugs/stopped-copy-pauses-bare-majority.md) that needs the original does not decide such a record.
 `test_the_original_continues_whether_a_copy_stops_before_or_after_its_naming` runs both orders.
 
 Only the nodes numbered below 1,024 are named, or below 256 on field links. A [margin](copies-of-unnamed-nodes.md) covers
