@@ -6,6 +6,7 @@ from typing import get_args
 
 from msgspec import Struct, structs
 
+from meshfl.protocol.borders import BorderMessage
 from meshfl.protocol.messages import Message
 from meshfl.protocol.records import EpochRecord
 
@@ -25,7 +26,7 @@ def test_privacy_page_lists_every_wire_field():
     section = (ROOT / "docs/privacy.md").read_text().split("## Wire fields")[1]
     rows = re.findall(r"^\| (\w+) \|([^|]*)\|", section, re.MULTILINE)[1:]
     documented = {name: set(re.findall(r"`(\w+)`", fields)) for name, fields in rows}
-    types = find_structs(Message | EpochRecord)
+    types = find_structs(Message | BorderMessage | EpochRecord)
     assert documented == {struct.__name__: set(struct.__struct_fields__) for struct in types}
 
 

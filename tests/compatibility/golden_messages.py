@@ -13,10 +13,11 @@ from msgspec import Raw, inspect, msgpack
 from meshfl.node.changes import Change
 from meshfl.node.transport.stream import Greeting
 from meshfl.protocol import levels
+from meshfl.protocol.borders import BorderMessage
 from meshfl.protocol.frames import WireEnvelope
 from meshfl.protocol.records import EpochRecord
 
-ROOT_TYPES = WireEnvelope, EpochRecord, Change, Greeting
+ROOT_TYPES = WireEnvelope, BorderMessage, EpochRecord, Change, Greeting
 SCALARS = {
     inspect.NoneType: None,
     inspect.BoolType: True,

@@ -88,6 +88,18 @@ class EventDispatcher:
         self._deliver_messages(self._deliver_completions(max(budget, min_budget)))
         self._router.packets.send_packets(now)
 
+    def run_border_links(self) -> None:
+        borders, now = self._queues.borders, self._queues.now
+        borders.packets.release_delayed(now)
+        for link, message in borders.take_messages():
+            try:
+                if device := self._devices.get(link.device):
+                    device.receive_border_message(link, message)
+            except _DEVICE_ERRORS as error:
+                self._handle_error(link.device, error, type(message).__name__)
+        borders.packets.send_packets(now)
+        self._router.packets.send_packets(now)
+
     def _deliver_messages(self, budget: int) -> int:
         devices = self._devices
         if not self._router.messages:

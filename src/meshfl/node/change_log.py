@@ -152,10 +152,15 @@ class ChangeLog(ChangeChain):
                 peers = change.addresses | peers
             else:
                 peers = {name: peers[name] for name in peers if name not in change.addresses}
+        peers.pop(node, None)
+        return self.update_addresses(peers)
+
+    def update_addresses(self, addresses: Mapping[str, str]) -> dict[str, str]:
+        """Return `addresses` after the replacements and revocations of their nodes."""
         return {
             name: address
-            for name in peers
-            if name != node and (address := self._new_addresses.get(name, peers[name]))
+            for name in addresses
+            if (address := self._new_addresses.get(name, addresses[name]))
         }
 
     def apply_to_specs(self, node: str, initial_specs: list[DeviceSpec]) -> list[DeviceSpec]:

@@ -8,9 +8,10 @@ from typing import TypeVar
 import msgspec
 
 from meshfl.errors import ProtocolError
+from meshfl.protocol.borders import BorderMessage
 from meshfl.protocol.messages import Message
 from meshfl.protocol.packets import Packet
-from meshfl.protocol.wire import MAX_CLUSTER_COUNT
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT, DeviceIndex
 
 WIRE_FORMAT_VERSION = 5
 MAX_FRAME_BYTES = 16 << 20
@@ -32,10 +33,14 @@ _FRAGMENT_PREFIX, _LAST_FRAGMENT_PREFIX = b"\xc1\0", b"\xc1\1"
 # Source device index, target device index, message.
 Envelope = tuple[int, int, Message]
 WireEnvelope = tuple[int, int, Message | Packet]
+# Each index is that of the device's own region.
+BorderFrame = tuple[DeviceIndex, DeviceIndex, Packet]
 
 encode_message = msgspec.msgpack.Encoder().encode
 _decoder = msgspec.msgpack.Decoder(list[WireEnvelope])
 _message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_border_frame_decoder = msgspec.msgpack.Decoder(BorderFrame)
+_border_decoder: msgspec.msgpack.Decoder[BorderMessage] = msgspec.msgpack.Decoder(BorderMessage)
 _T = TypeVar("_T")
 
 
@@ -77,12 +82,24 @@ def deflate_message(encoded: bytes) -> bytes:
 
 
 def decode_message(encoded: bytes) -> Message:
-    if encoded[:1] == _DEFLATED_PREFIX:
-        try:
-            encoded = zlib.decompressobj(-zlib.MAX_WBITS).decompress(encoded[1:], MAX_FRAME_BYTES)
-        except zlib.error as error:
-            raise ProtocolError(f"malformed frame: {error}") from error
-    return _decode_bytes(_message_decoder, encoded)
+    return _decode_bytes(_message_decoder, _inflate_message(encoded))
+
+
+def decode_border_frame(frame: bytes) -> BorderFrame:
+    return _decode_bytes(_border_frame_decoder, frame)
+
+
+def decode_border_message(encoded: bytes) -> BorderMessage:
+    return _decode_bytes(_border_decoder, _inflate_message(encoded))
+
+
+def _inflate_message(encoded: bytes) -> bytes:
+    if encoded[:1] != _DEFLATED_PREFIX:
+        return encoded
+    try:
+        return zlib.decompressobj(-zlib.MAX_WBITS).decompress(encoded[1:], MAX_FRAME_BYTES)
+    except zlib.error as error:
+        raise ProtocolError(f"malformed frame: {error}") from error
 
 
 def _decode_bytes(

@@ -8,15 +8,13 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from meshfl.protocol.records import Version
-from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.protocol.status import State
-from meshfl.protocol.wire import NO_DEVICE, Count, WireStruct
+from meshfl.protocol.wire import NO_DEVICE, Count, DeviceIndex, WireStruct
 
 # These keep a reply with an ordinary identifier within one datagram.
 MAX_REASON_LENGTH = 600
 MAX_DISTANCE_COUNT = 3
 
-DeviceIndex = Annotated[int, Meta(ge=0, lt=MAX_DEVICE_COUNT)]
 FailureCause = Literal[
     # The device is a voter, and did not answer the root's newest wave.
     "absent",

@@ -75,6 +75,8 @@ class Transport(ABC):
         self.loop_lag_seconds = 0.0
         self._config, self._credentials = config, credentials
         self._changes, self._listener = changes, listener
+        # Nodes of other regions. Their sessions carry only border frames, without any guarantee.
+        self._border_peers: Mapping[str, str] = {}
         self._level = FIRST_LEVEL
         self._logged_warnings: set[str] = set()
         self._warning_reset_time = time.monotonic()
@@ -163,9 +165,20 @@ class Transport(ABC):
         self._link_problems[name] = cause
         raise ProtocolError(cause) from None
 
+    def _receive_border_frame(self, name: str, frame: bytes | None) -> None:
+        """`frame` is None for anything else that the node `name` of another region has sent."""
+        if frame is None:
+            raise ProtocolError("it does not accept this node as a border peer")
+        self._listener.receive_frame(name, frame)
+
     def _leave_mesh(self) -> None:
-        names = self._changes.get_peers(self._config.name, self._config.peers)
+        names = self._get_addresses()
         self.block_peers(names, names)
+
+    def _get_addresses(self) -> dict[str, str]:
+        """Return the address of each node to dial, in this region or across a border."""
+        peers = self._changes.get_peers(self._config.name, self._config.peers)
+        return peers | self._changes.update_addresses(self._border_peers)
 
     async def _is_configured_host(self, name: str, host: str) -> bool:
         """Return whether the address of node `name` is known to resolve to `host` now."""

@@ -35,6 +35,8 @@ class FrameKind(IntEnum):
     STATUS = 6
     # The sender refuses the receiver's certificate as revoked.
     REVOKED = 7
+    # A frame of meshfl.host.border_router.
+    BORDER = 8
 
 
 def encode_frame(kind: FrameKind, payload: bytes = b"") -> bytes:

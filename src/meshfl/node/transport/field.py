@@ -8,7 +8,7 @@ its address is resolved and dialed again, because either node may have moved.
 A node offers one ALPN protocol name for each of its protocol levels: a digest of that level and the
 shared settings. So the handshake selects the link's level, and compatible nodes exchange no
 greeting. Incompatible nodes complete the handshake and send each other their values, so that both
-can name the difference.
+can name the difference. A session with a node of another region carries only BORDER records.
 """
 
 import asyncio
@@ -22,6 +22,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import filterfalse
 from typing import Any, NamedTuple
 
 from msgspec import MsgspecError, msgpack
@@ -201,10 +202,15 @@ class FieldTransport(Transport):
     def send_frame(self, name: str, frame: bytes) -> None:
         if name in self._send_blocked or name not in self._addresses:
             return
-        record = encode_record(RecordKind.HOST, len(self._changes.signed_changes), frame)
+        if is_border := name in self._border_peers:
+            record = encode_record(RecordKind.BORDER, 0, frame)
+        else:
+            record = encode_record(RecordKind.HOST, len(self._changes.signed_changes), frame)
         peer = self._get_peer(name)
         if peer.sessions:
-            session = min(reversed(peer.sessions), key=self._exchange.may_share_identities)
+            session = peer.sessions[-1]
+            if not is_border:
+                session = min(reversed(peer.sessions), key=self._exchange.may_share_identities)
             session.send_record(record)
             peer.record_request()
             if peer.is_unanswered() and not self._has_fixed_path(session):
@@ -217,17 +223,17 @@ class FieldTransport(Transport):
 
     def apply_access_rules(self) -> None:
         previous_addresses = self._addresses
-        self._addresses = self._changes.get_peers(self._config.name, self._config.peers)
+        self._addresses = self._get_addresses()
         for peer in list(self._peers.values()):
             if peer.dialer and self._addresses.get(peer.name) != previous_addresses.get(peer.name):
                 peer.dialer.cancel()
             for session in list(peer.sessions):
                 if self._changes.is_revoked(session.certificate):
                     self._revoke_session(peer, session)
-        for name in previous_addresses.keys() - self._addresses.keys():
+        for name in previous_addresses.keys() - self._addresses.keys() - self._border_peers.keys():
             self._listener.disconnect_peer(name)
         initial_devices = {**self._initial_devices, **self._changes.initial_devices}
-        for name in self._addresses:
+        for name in filterfalse(self._border_peers.__contains__, self._addresses):
             devices = self._changes.get_devices(name, range(*initial_devices.get(name, (0, 0))))
             self._listener.connect_peer(name, devices)
 
@@ -244,7 +250,8 @@ class FieldTransport(Transport):
         except ProtocolError as error:
             self._refuse_session(session, str(error))
             return
-        if link_level < self._level:
+        is_border = session.certificate.name in self._border_peers
+        if link_level < self._level and not is_border:
             self._reject_session(session)
             return
         peer = self._get_peer(session.certificate.name)
@@ -252,11 +259,14 @@ class FieldTransport(Transport):
         peer.sessions.append(session)
         peer.record_answer()
         self._unreachable_names.discard(peer.name)
-        self.change_driver.add_session(session)
+        if not is_border:
+            self.change_driver.add_session(session)
         while peer.held_records:
             session.send_record(peer.held_records.popleft())
         if len(peer.sessions) > SESSIONS_PER_PEER:
             peer.sessions[0].close()
+        if is_border:
+            return
         self._compare_sessions(peer)
         is_checking = peer.host_check is not None and not peer.host_check.done()
         if session.dialed_name is not None:
@@ -274,6 +284,12 @@ class FieldTransport(Transport):
             return
         try:
             kind, change_count, payload = decode_record(record)
+            if name in self._border_peers:
+                if session in (peer := self._get_peer(name)).sessions:
+                    self._receive_border_frame(name, payload if kind == RecordKind.BORDER else None)
+                    peer.dial_count = 0
+                    peer.record_answer()
+                return
             link_level = self._get_link_level(session)
             if kind == RecordKind.INCOMPATIBLE or not link_level:
                 self._reject_terms(name, payload)
@@ -307,7 +323,7 @@ class FieldTransport(Transport):
         peer = self._peers.get(session.certificate.name)
         if peer is None or peer.name not in self._addresses or session not in peer.sessions:
             return
-        if decode_record(lost_record)[0] != RecordKind.HOST:
+        if decode_record(lost_record)[0] not in (RecordKind.HOST, RecordKind.BORDER):
             # Revisions and verdicts are valid only on their own session, so these are not resent.
             if session is peer.sessions[-1]:
                 self._request_session(peer)
@@ -474,6 +490,9 @@ class FieldTransport(Transport):
 
     def _revoke_session(self, peer: Peer, session: Session) -> None:
         self.record_refusal(f"the certificate of {peer.name} is revoked")
+        if peer.name in self._border_peers:
+            session.close()
+            return
         peer.sessions.remove(session)
         self._exchange.revoke_peer(session)
         asyncio.get_running_loop().call_later(REVOCATION_GRACE_SECONDS, session.close)

@@ -19,6 +19,8 @@ class RecordKind(IntEnum):
     DUPLICATE = 3
     # The sender refuses the receiver's certificate as revoked.
     REVOKED = 4
+    # A frame of meshfl.host.border_router.
+    BORDER = 5
 
 
 def encode_record(kind: RecordKind, change_count: int, payload: bytes = b"") -> bytes:

@@ -13,6 +13,8 @@ down, instead of carrying an election and then stalling each round.
 
 Losing or replacing either connection takes the link down on both nodes and repeats step 2. Frames
 are thus delivered in order and without loss for as long as a link is up.
+
+The connections to a node of another region skip these steps, and carry only BORDER frames.
 """
 
 import asyncio
@@ -133,12 +135,15 @@ class StreamTransport(Transport):
                 connection.abort("this node is stopping")
 
     def get_link_states(self) -> dict[str, bool]:
-        return {name: self._get_link(name).is_up for name, _ in self._dialers}
+        names = (name for name, _ in self._dialers if name not in self._border_peers)
+        return {name: self._get_link(name).is_up for name in names}
 
     def send_frame(self, name: str, frame: bytes) -> None:
-        link = self._links[name]
+        link = self._get_link(name)
         if link.is_up and link.outbound:
             link.outbound.send_frame(FrameKind.HOST, frame)
+        elif link.outbound and name in self._border_peers:
+            link.outbound.send_frame(FrameKind.BORDER, frame)
 
     def broadcast_change(self, signed_change: bytes) -> None:
         # Peers get the change before any frame that depends on it.
@@ -153,7 +158,7 @@ class StreamTransport(Transport):
         # Attaching a successor's connection first would abort that of the revoked key.
         for connection in self._connections - self._revoked_connections:
             self._update_attachment(connection)
-        peers = self._changes.get_peers(self._config.name, self._config.peers).items()
+        peers = self._get_addresses().items()
         for peer in self._dialers.keys() - peers:
             self._dialers.pop(peer).cancel()
         for peer in peers - self._dialers.keys():
@@ -184,12 +189,19 @@ class StreamTransport(Transport):
             connection.send_frame(FrameKind.REVOKED)
         self._check_identity(connection.certificate, connection.dialed_name)
         self._connections.add(connection)
-        if connection.dialed_name is None:
+        if (name := connection.certificate.name) in self._border_peers:
+            if connection.dialed_name:
+                self._get_link(name).outbound = connection
+            else:
+                self._get_link(name).redial.set()
+        elif connection.dialed_name is None:
             self._send_greeting(connection)
 
     def receive_frame(self, connection: Connection, kind: FrameKind, payload: bytes) -> None:
         link = self._get_link(connection.certificate.name)
-        if connection in self._revoked_connections:
+        if link.name in self._border_peers:
+            self._receive_border_frame(link.name, payload if kind == FrameKind.BORDER else None)
+        elif connection in self._revoked_connections:
             if kind == FrameKind.CHANGE:
                 self.change_driver.receive_message(connection, payload)
         elif kind == FrameKind.HOST and connection is link.inbound:
@@ -399,7 +411,10 @@ class StreamTransport(Transport):
         return None
 
     def _abort_silent_connection(self, connection: Connection) -> None:
-        if not (connection.dialed_name or connection.connection_id or connection.drops_input):
+        is_probed = not (
+            connection.dialed_name or connection.certificate.name in self._border_peers
+        )
+        if is_probed and not (connection.connection_id or connection.drops_input):
             self._warn_once(
                 f"{connection.certificate.name} completed the handshake, but its first full-size "
                 "packet did not arrive; if the link stays down, check the MTU of the path"
