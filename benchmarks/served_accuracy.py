@@ -65,8 +65,14 @@ class OriginSample:
         return errors / self.scales[:count] / horizon
 
     def forecast_loads(self, settings, models):
-        """Return [mean, median, lower or upper; origin; lead]. `models` is by row of the fleet."""
-        groups, loads = defaultdict(list), np.empty((len(self.rows), 4, settings.horizon))
+        """Return [mean, median, lower or upper; origin; lead]."""
+        forecasts = self.list_forecasts(settings, models)
+        loads = [(f.load_kw, f.median_kw, f.lower_kw, f.upper_kw) for f in forecasts]
+        return np.swapaxes(loads, 0, 1)
+
+    def list_forecasts(self, settings, models):
+        """Return the forecast of each origin. `models` is by row of the fleet."""
+        groups, results = defaultdict(list), {}
         for index, row in enumerate(self.rows.tolist()):
             groups[models.get(row)].append(index)
         timing = {"step_seconds": settings.step_seconds, "time_zone": settings.time_zone}
@@ -76,10 +82,8 @@ class OriginSample:
                 devices = dict(enumerate(map(str, indexes)))
                 buffer = ReadingBuffer(self, devices, train_fraction=1, **timing)
                 forecasts = ForecastWorkload(settings, buffer).compute_forecasts([*devices], model)
-                loads[indexes] = [
-                    (f.load_kw, f.median_kw, f.lower_kw, f.upper_kw) for f in forecasts
-                ]
-        return loads.swapaxes(0, 1)
+                results.update(zip(indexes, forecasts, strict=True))
+        return [results[index] for index in range(len(results))]
 
 
 def simulate_models(fleet, settings, round_count, seed):

@@ -22,7 +22,7 @@ from meshfl.learning.window import (
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.series import SeriesBatch
-from meshfl.report.served_replay import replay_served_loads
+from meshfl.report.served_replay import replay_peaks, replay_served_loads
 
 # A live device recomputes its scale at every forecast; the replay does so after this many steps.
 _SEGMENT_STEPS = 1024
@@ -108,6 +108,14 @@ class HeldOutBatch:
         """Return what the devices would serve. Without `forecaster`, that is the local fallback."""
         origins = self._origins.start + self.origin_indexes
         return replay_served_loads(self._series, origins, settings.horizon, forecaster)
+
+    def estimate_served_peaks(self, served: LoadDistribution) -> Floats:
+        """Return the 50% and 90% quantiles of the peaks of `served`, as [2, device, origin]."""
+        quantiles = np.empty((2, *self.has_reading.shape), np.float32)
+        origins = self._origins.start + self.origin_indexes
+        for row, index, peak in replay_peaks(self._series, origins, served):
+            quantiles[:, row, index] = peak.median_kw, peak.upper_kw
+        return quantiles
 
     def get_actual_loads(self) -> Floats:
         """Return the readings after each origin, as [device, horizon, origin]; NaN is a gap."""

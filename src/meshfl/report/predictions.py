@@ -22,6 +22,8 @@ _SCHEMA = pa.schema(
         "lower_kw": pa.list_(pa.float32()),
         "upper_kw": pa.list_(pa.float32()),
         "actual_kw": pa.list_(pa.float32()),
+        "peak_kw": pa.float32(),
+        "peak_upper_kw": pa.float32(),
     }
 )
 
@@ -59,4 +61,5 @@ def build_prediction_rows(
     for loads in (cluster_kw, *served, batch.get_actual_loads()):
         values = loads[devices, :, origins].ravel()
         columns.append(pa.ListArray.from_arrays(offsets, pa.array(values, mask=np.isnan(values))))
+    columns += map(pa.array, batch.estimate_served_peaks(served)[:, devices, origins])
     return pa.record_batch(columns, schema=_SCHEMA)

@@ -1,7 +1,9 @@
 """Replays the serving path at past origins, with no reading after each origin."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import replace
+from itertools import repeat
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +15,7 @@ from meshfl.learning.forecaster import (
     find_new_sensors,
     forecast_loads,
 )
+from meshfl.learning.peaks import Peak, estimate_peaks
 from meshfl.learning.stages import run_stages
 from meshfl.readings.series import SeriesBatch
 
@@ -49,3 +52,18 @@ def replay_served_loads(
                 results = np.array(run_stages(stages))
                 loads[:, rows[:, None], :, part] = results.transpose(1, 3, 0, 2)
     return LoadDistribution(*loads)
+
+
+def replay_peaks(
+    series: SeriesBatch, origins: NDArray[np.intp], loads: LoadDistribution
+) -> Iterator[tuple[int, int, Peak]]:
+    """Yield the row, the index in `origins` and the peak of each of the replayed `loads`."""
+    step_seconds, outputs = series.step_seconds, np.array(loads)
+    for index, origin in enumerate(origins.tolist()):
+        values = series.values[:, : origin + 1][:, -count_window_steps(step_seconds) :]
+        is_new_sensor = find_new_sensors(values, step_seconds)
+        for is_new in set(is_new_sensor.tolist()):
+            rows = np.flatnonzero(is_new_sensor == is_new)
+            part = LoadDistribution(*outputs[..., index : index + 1][:, rows])
+            peaks = estimate_peaks(part, values[rows], step_seconds, is_new=is_new)
+            yield from zip(rows.tolist(), repeat(index), peaks)
