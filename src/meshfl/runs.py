@@ -23,9 +23,10 @@ from meshfl.readings.fleet import Fleet, open_fleet
 from meshfl.report.schema import Report
 
 if TYPE_CHECKING:
+    from meshfl.admin.region_division import MeshDivision
     from meshfl.faults.schedule import FaultSchedule
     from meshfl.launcher.state import StatePlan
-    from meshfl.report.observer import RunObserver
+    from meshfl.report.regional_observer import Observer
     from meshfl.report.served import ModelReader
 
 AnyPath = Path | str
@@ -42,6 +43,8 @@ class SettingArguments(TypedDict, total=False):
     horizon: int | None
     model: str | None
     seed: int
+    # Divides each island into regions of about this many devices.
+    region_size: int | None
     # --set: any other field of FleetSettings.
     settings: Mapping[str, Any] | None
     # Print progress to stderr and a run's summary to stdout, as the commands do.
@@ -78,7 +81,7 @@ def init_fleet(
 ) -> list[NodeEntry]:
     """Run `meshfl init`. Return the content of nodes.json."""
     from meshfl.admin.provisioning import provision_fleet
-    from meshfl.launcher.topology_check import check_topology, select_first_voters
+    from meshfl.launcher.topology_check import check_topology, divide_fleet, select_first_voters
     from meshfl.learning.registry import check_new_model
 
     _check_argument_names(arguments, SettingArguments)
@@ -91,7 +94,8 @@ def init_fleet(
         fleet = _resolve_fleet(fleet)
         settings = build_settings(secrets.token_hex(8), fleet, values)
         check_new_model(settings)
-        first_rows, warning = select_first_voters(fleet, installed_ids)
+        division = divide_fleet(fleet, arguments.get("region_size"))
+        first_rows, warnings = select_first_voters(fleet, division, installed_ids)
         entries = provision_fleet(
             fleet,
             settings,
@@ -101,13 +105,14 @@ def init_fleet(
             api_port=api_port,
             remote_api=remote_api,
             transport=None if transport is None else TransportName(transport),
+            division=division,
             first_rows=first_rows,
             report_progress=lambda done, total: progress.update(task, completed=done, total=total),
         )
-    if warning:
+    for warning in warnings:
         console.out(f"warning: {warning}")
     try:
-        check_topology(fleet, requires_quorum=False)
+        check_topology(fleet, division, requires_quorum=False)
     except InputError as error:
         # Devices can be enrolled later, and nodes forecast without a quorum.
         console.out(f"warning: {error}")
@@ -132,10 +137,15 @@ def run_fleet(
 
                 importlib.import_module("scipy.sparse.csgraph")
             plan = plan_state(
-                run.fleet, state_directory, run.node_count, run.setting_values, run.default_values
+                run.fleet,
+                state_directory,
+                run.node_count,
+                run.setting_values,
+                run.default_values,
+                run.region_size,
             )
-            if plan.is_new:
-                check_topology(run.fleet, requires_quorum=rounds is not None)
+            if plan.division:
+                check_topology(run.fleet, plan.division, requires_quorum=rounds is not None)
             settings = plan.settings
             run.check_outputs(settings)
             schedule = run.select_schedule(plan.node_count, settings.round_interval_seconds)
@@ -172,12 +182,13 @@ def simulate_fleet(
     SIGINT or SIGTERM ends the run and writes its outputs. Before `rounds`, it then raises
     KeyboardInterrupt.
     """
-    from meshfl.launcher.topology_check import check_topology
+    from meshfl.launcher.topology_check import check_topology, divide_fleet
     from meshfl.synthetic.stand_in import has_reading_source, open_stand_in_fleet
 
     _check_minimum(1, worker_count=worker_count)
     run = RunRequest(fleet, rounds, arguments)
-    check_topology(run.fleet)
+    division = divide_fleet(run.fleet, run.region_size)
+    check_topology(run.fleet, division)
     with ExitStack() as stack:
         if not has_reading_source(run.fleet):
             run.disable_evaluation()
@@ -186,11 +197,15 @@ def simulate_fleet(
                 "of load. The report omits accuracy."
             )
             run.fleet = stack.enter_context(open_stand_in_fleet(run.fleet, run.seed))
-        return _run_simulation(run, link_profile, history_path, worker_count)
+        return _run_simulation(run, division, link_profile, history_path, worker_count)
 
 
 def _run_simulation(
-    run: "RunRequest", link_profile: str, history_path: AnyPath | None, worker_count: int | None
+    run: "RunRequest",
+    division: "MeshDivision",
+    link_profile: str,
+    history_path: AnyPath | None,
+    worker_count: int | None,
 ) -> Report:
     from meshfl.report.progress import ProgressDisplay
     from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
@@ -203,7 +218,7 @@ def _run_simulation(
     settings = build_settings(f"simulation-{run.seed}", run.fleet, values)
     run.check_outputs(settings)
     device_count, profile = len(run.fleet.device_ids), get_link_profile(link_profile)
-    node_count = run.node_count or choose_node_count(device_count)
+    node_count = run.node_count or choose_node_count(*(len(m.device_ids) for m in division.regions))
     interval_seconds = max(settings.round_interval_seconds, ROUND_HOP_COUNT * profile.hop_seconds)
     options = SimulationOptions(
         run.seed,
@@ -219,6 +234,7 @@ def _run_simulation(
         settings,
         options,
         node_count=node_count,
+        division=division,
         replay_steps=run.replay_steps,
         keep_history=False,
     )
@@ -254,6 +270,7 @@ class RunRequest:
         self.rounds = rounds
         self.seed = arguments.get("seed", 0)
         self.node_count = arguments.get("node_count")
+        self.region_size = arguments.get("region_size")
         self.churn_per_hour = float(arguments.get("churn_per_hour", 0.0))
         self.replay_steps = arguments.get("replay_steps", 0)
         _check_minimum(1, rounds=rounds, node_count=self.node_count)
@@ -308,7 +325,7 @@ class RunRequest:
 
     def write_outputs(
         self,
-        observer: "RunObserver",
+        observer: "Observer",
         settings: FleetSettings,
         read_model: "ModelReader",
         extra_fields: Mapping[str, Any] | None = None,

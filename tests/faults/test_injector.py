@@ -30,7 +30,7 @@ PLACEMENT = plan_placement(
 
 
 def create_injector(*faults):
-    return FaultInjector(schedule.FaultSchedule(faults), PLACEMENT, seed=0)
+    return FaultInjector(schedule.FaultSchedule(faults), [PLACEMENT], seed=0)
 
 
 def observe_event(injector, devices, event):

@@ -15,7 +15,6 @@ from meshfl.launcher.collected_run import load_run
 from meshfl.node.config import read_node_list
 from meshfl.node.history_file import get_history_path
 from meshfl.readings.fleet import open_fleet
-from meshfl.report.served import find_member_rows
 from tests.support.commands import revoke_devices, run_command
 from tests.support.running_fleet import wait_for_new_version
 from tests.support.waiting import wait_until
@@ -47,7 +46,7 @@ def test_revoked_node_is_no_failure_and_its_devices_do_not_count(tmp_path, unifo
     up.wait_for_exit()
     report, predictions = read_outputs(tmp_path)
     assert report["device_count"] == len(set(predictions["device_id"])) == 45
-    assert len(find_member_rows(load_run(open_fleet(uniform_fleet), [state]).observer)) == 45
+    assert len(load_run(open_fleet(uniform_fleet), [state]).observer.find_member_rows()) == 45
 
     start_up("--rounds", report["clusters"][0]["round"] + 2).wait_for_exit()
     report, _ = read_outputs(tmp_path)

@@ -146,7 +146,7 @@ def test_mesh_without_a_quorum_is_reported_before_any_node_starts(uniform_fleet,
     assert not state.exists()
     result = run_command("init", uniform_fleet, "--state", state, "--nodes", 1)
     assert result.exit_code == 0
-    assert "warning: the largest connected part" in result.output
+    assert "warning: 58 of 60 devices are on islands that are too small" in result.output
 
 
 def test_errors_that_nodes_log_are_shown(uniform_fleet, start_up):

@@ -1,6 +1,6 @@
 import pytest
 
-from meshfl.launcher.topology_check import select_first_voters
+from meshfl.launcher.topology_check import divide_fleet, select_first_voters
 from meshfl.readings.fleet import open_fleet
 from meshfl.readings.identifiers import resolve_identifiers
 from tests.readings.files import format_series, get_window, open_buffer, write_fleet
@@ -22,7 +22,8 @@ def test_other_files_may_spell_a_listed_device_differently(tmp_path, listed_id, 
     assert get_window(open_buffer(tmp_path, [listed_id]))[1].tolist() == [1, 2, 3]
     assert fleet.links.tolist() == [[0, 1], [0, 2], [2, 3]]
     assert fleet.load_labels() == ["office", "home", None, None]
-    assert select_first_voters(fleet, [other_spelling, "b", "c"])[0].tolist() == [0, 1, 2]
+    [rows], _ = select_first_voters(fleet, divide_fleet(fleet), [other_spelling, "b", "c"])
+    assert rows.tolist() == [0, 1, 2]
 
 
 def test_an_exact_match_takes_precedence():

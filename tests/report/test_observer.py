@@ -7,7 +7,6 @@ from rich.console import Console
 from meshfl.protocol import history
 from meshfl.report.observer import RunObserver
 from meshfl.report.progress import ProgressDisplay
-from meshfl.report.served import get_row_positions
 
 DEVICE_COUNT = 200
 ALL = range(DEVICE_COUNT)
@@ -264,7 +263,7 @@ def test_device_enrolled_again_has_no_model_in_an_earlier_snapshot(run):
     snapshot = run.observer.get_served_positions()
     run.add_event([200], history.Provision(("d199",)))
     run.add_event([200], history.Start(-1))
-    assert get_row_positions(run.observer, snapshot).tolist() == [-1] + [0] * 199
+    assert run.observer.get_row_positions(snapshot).tolist() == [-1] + [0] * 199
 
 
 def test_enrolled_voters_without_a_history_are_members_and_delay_no_round(run):

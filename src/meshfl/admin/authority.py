@@ -12,6 +12,7 @@ from cryptography.x509.oid import NameOID
 from meshfl.errors import InputError
 from meshfl.node.addresses import parse_ip_address
 from meshfl.node.credentials import format_device_grant, verify_authority_signature
+from meshfl.protocol.regions import bind_payload, format_fleet_id
 
 AUTHORITY_VALIDITY_DAYS = 30 * 365
 DEFAULT_VALIDITY_DAYS = 5 * 365
@@ -34,18 +35,22 @@ AUTHORITY_KEY_USAGE = x509.KeyUsage(
 class Authority:
     key: ec.EllipticCurvePrivateKey
     certificate: x509.Certificate
+    # Signatures are valid in this region only.
+    region_name: str = ""
 
     def encode_certificate(self) -> bytes:
         return self.certificate.public_bytes(Encoding.PEM)
 
     def is_created_for(self, fleet_id: str) -> bool:
-        """Return whether `fleet_id` is that of the fleet's first generation."""
-        return self.certificate.subject == _build_subject(_format_authority_name(fleet_id))
+        """Return whether `fleet_id` is that of the region's first generation."""
+        first_id = fleet_id.removesuffix(format_fleet_id("", self.region_name))
+        return self.certificate.subject == _build_subject(_format_authority_name(first_id))
 
     def sign_payload(self, payload: bytes) -> bytes:
-        return self.key.sign(payload, ec.ECDSA(hashes.SHA256()))
+        return self.key.sign(bind_payload(self.region_name, payload), ec.ECDSA(hashes.SHA256()))
 
     def verify_signature(self, payload: bytes, signature: bytes) -> None:
+        payload = bind_payload(self.region_name, payload)
         verify_authority_signature(self.encode_certificate(), payload, signature)
 
     def issue_certificate(

@@ -54,6 +54,7 @@ from meshfl.node.changes import (
     split_change,
 )
 from meshfl.node.config import NodeEntry, Provisioning
+from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.readings.identifiers import normalize_identifier
@@ -508,6 +509,8 @@ def _provision_nodes(
             initial_device_count=None,
             specs=msgpack.decode(record.initial_specs, type=list[DeviceSpec]),
             peer_devices=state.registry.get_initial_devices(peers),
+            region=state.registry.region,
+            border_links=msgpack.decode(record.initial_border_links, type=list[BorderLink]),
         )
         nodes.append((record, provisioning))
     write_node_directories(state, nodes, len(nodes), sign_keys=replace_draft)

@@ -50,11 +50,16 @@ def move_node(record: NodeRecord, site: Site) -> None:
 
 def add_node(state: OperatorState, site: Site) -> NodeRecord:
     nodes = state.registry.nodes
-    name = format_node_name(len(nodes))
+    name = format_node_name(state.registry.compute_next_node_number())
     record = NodeRecord(
-        config=replace(nodes[0].config, name=name, peers={}),
+        config=replace(nodes[0].config, name=name, peers={}, border_peers={}),
         entry=NodeEntry(
-            name, str(state.state_directory / name / CONFIG_FILE), "", "", device_count=0
+            name,
+            str(state.state_directory / name / CONFIG_FILE),
+            "",
+            "",
+            0,
+            state.registry.region.name,
         ),
         initial_devices=(0, 0),
         initial_specs=Raw(msgpack.encode([])),

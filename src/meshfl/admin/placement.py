@@ -1,4 +1,4 @@
-"""Provisioning plan from a topology: indexes, each node's region, election ranks and uplinks."""
+"""Provisioning plan from a topology: indexes, each node's area, election ranks and uplinks."""
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -21,12 +21,12 @@ from meshfl.readings.link_survey import NO_SURVEY, LinkSurvey
 Integers = NDArray[np.integer[Any]]
 Coordinates = NDArray[np.floating[Any]]
 # Receives the identifiers by device index, and each node's indexes.
-RegionListener = Callable[[list[str], list[range]], None]
+RangeListener = Callable[[list[str], list[range]], None]
 
 EMBEDDING_LANDMARK_COUNT = 6
 MAX_CENTER_SWEEPS = 12
 HILBERT_BITS = 10
-# The halves of a region of this many devices are ordered on two threads.
+# The halves of an area of this many devices are ordered on two threads.
 MIN_THREADED_ROW_COUNT = 80_000
 
 
@@ -103,14 +103,14 @@ def plan_placement(
     has_cluster_trees: bool = False,
     has_stream_links: bool = False,
     link_survey: LinkSurvey = NO_SURVEY,
-    on_regions: RegionListener | None = None,
+    on_node_ranges: RangeListener | None = None,
 ) -> Placement:
-    """Divide the mesh into one compact region of equal size per entry of `failure_domains`.
+    """Divide the mesh into one compact area of equal size per entry of `failure_domains`.
 
     With one device per node, the nodes are the sensors themselves, so node i hosts row i.
     With `has_stream_links`, the uplinks minimize the hops between nodes before those inside them.
     `link_survey` follows `fleet.links`, and affects only the election ranks and the uplinks.
-    `on_regions` is called before the tree is planned, which takes most of the time.
+    `on_node_ranges` is called before the tree is planned, which takes most of the time.
     """
     device_count, node_count = len(fleet.device_ids), len(failure_domains)
     if device_count > MAX_DEVICE_COUNT:
@@ -126,19 +126,19 @@ def plan_placement(
         coordinates = _embed_graph(links, device_count)
     boundaries = [device_count * node // node_count for node in range(node_count + 1)]
     cuts = [0, device_count] if node_count == device_count else boundaries
-    rows = _order_regions(coordinates, np.arange(device_count), cuts)
+    rows = _order_areas(coordinates, np.arange(device_count), cuts)
     device_ids = list(map(fleet.device_ids.__getitem__, rows.tolist()))
-    region_nodes = rows if node_count == device_count else np.arange(node_count)
-    regions = [range(start, stop) for start, stop in pairwise(boundaries)]
-    node_ranges = [regions[region] for region in np.argsort(region_nodes)]
-    if on_regions:
-        on_regions(device_ids, node_ranges)
+    area_nodes = rows if node_count == device_count else np.arange(node_count)
+    areas = [range(start, stop) for start, stop in pairwise(boundaries)]
+    node_ranges = [areas[area] for area in np.argsort(area_nodes)]
+    if on_node_ranges:
+        on_node_ranges(device_ids, node_ranges)
     indexes = np.argsort(rows).astype(np.int32)
-    graph = mesh_graph = _build_graph(indexes[links], device_count)
+    graph = mesh_graph = build_graph(indexes[links], device_count)
     if not link_survey.is_empty:
         reliable_links = select_reliable_links(links, link_survey, device_count)
-        graph = _build_graph(indexes[reliable_links], device_count)
-    device_nodes = np.repeat(region_nodes, np.diff(boundaries))
+        graph = build_graph(indexes[reliable_links], device_count)
+    device_nodes = np.repeat(area_nodes, np.diff(boundaries))
     election_ranks = _rank_candidates(graph, np.take(failure_domains, device_nodes))
     center = int(election_ranks.argmin())
     tree_graph = graph
@@ -163,7 +163,7 @@ def plan_placement(
     )
 
 
-def _build_graph(links: Integers, device_count: int) -> Graph:
+def build_graph(links: Integers, device_count: int) -> Graph:
     """Return the symmetric adjacency matrix, without loops or duplicate links."""
     from scipy.sparse import csr_array
 
@@ -182,7 +182,7 @@ def _build_graph(links: Integers, device_count: int) -> Graph:
     return csr_array(arrays, shape=(device_count, device_count))
 
 
-def _measure_hops(graph: Graph, source: int) -> Integers:
+def measure_hops(graph: Graph, source: int) -> Integers:
     """Return each device's hop distance from `source`, or -1 if it is unreachable."""
     from scipy.sparse.csgraph import breadth_first_order
 
@@ -200,14 +200,14 @@ def _measure_hops(graph: Graph, source: int) -> Integers:
 
 def _embed_graph(links: Integers, device_count: int) -> Coordinates:
     """Return hop distances to mutually distant landmarks, with the components joined in a chain."""
-    graph = _build_graph(links, device_count)
+    graph = build_graph(links, device_count)
     representatives = np.unique(label_components(graph), return_index=True)[1]
     if len(representatives) > 1:
         chain = np.column_stack([representatives[:-1], representatives[1:]])
-        graph = graph + _build_graph(chain, device_count)
-    columns = [_measure_hops(graph, 0)]
+        graph = graph + build_graph(chain, device_count)
+    columns = [measure_hops(graph, 0)]
     for _ in range(EMBEDDING_LANDMARK_COUNT):
-        columns.append(_measure_hops(graph, int(np.min(columns[1:] or columns, axis=0).argmax())))
+        columns.append(measure_hops(graph, int(np.min(columns[1:] or columns, axis=0).argmax())))
     return np.column_stack(columns[1:]).astype(np.float64)
 
 
@@ -217,8 +217,8 @@ def _project_on_principal_axes(coordinates: Coordinates) -> Coordinates:
     return projected
 
 
-def _order_regions(coordinates: Coordinates, rows: Integers, boundaries: list[int]) -> Integers:
-    """Order `rows` by recursive bisection at `boundaries`, then along a curve in each region."""
+def _order_areas(coordinates: Coordinates, rows: Integers, boundaries: list[int]) -> Integers:
+    """Order `rows` by recursive bisection at `boundaries`, then along a curve in each area."""
     points = coordinates.take(rows, axis=0)
     if points.shape[1] > 2:
         points = _project_on_principal_axes(points)
@@ -228,7 +228,7 @@ def _order_regions(coordinates: Coordinates, rows: Integers, boundaries: list[in
     middle = len(boundaries) // 2
     lower_count = boundaries[middle] - boundaries[0]
     halves = np.split(rows, [lower_count]), (boundaries[: middle + 1], boundaries[middle:])
-    order_half = partial(_order_regions, coordinates)
+    order_half = partial(_order_areas, coordinates)
     if len(rows) < MIN_THREADED_ROW_COUNT:
         return np.concatenate(list(map(order_half, *halves)))
     with ThreadPoolExecutor(2) as executor:
@@ -262,10 +262,10 @@ def _order_by_centrality(graph: Graph) -> Integers:
     for _ in range(MAX_CENTER_SWEEPS):
         candidates = np.flatnonzero(bounds == bounds.min())
         center = int(candidates[squared_hops[candidates].argmin()])
-        center_hops = _measure_hops(graph, center)
+        center_hops = measure_hops(graph, center)
         if center_hops.max() == bounds[center]:
             break
-        landmark_hops = _measure_hops(graph, int(center_hops.argmax()))
+        landmark_hops = measure_hops(graph, int(center_hops.argmax()))
         bounds = np.maximum(bounds, landmark_hops)
         squared_hops += landmark_hops**2
     return np.lexsort((squared_hops, bounds))

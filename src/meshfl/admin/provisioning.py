@@ -6,24 +6,30 @@ import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
-from itertools import chain
+from itertools import chain, repeat
 from pathlib import Path
 from typing import Protocol
 
 from joblib import cpu_count
-from msgspec import Raw, msgpack
+from msgspec import Raw, json, msgpack
+from msgspec.structs import replace
 
-from meshfl.admin.authority import create_authority, encode_private_key
+from meshfl.admin.authority import Authority, create_authority, encode_private_key
 from meshfl.admin.node_directories import write_node_directories
 from meshfl.admin.placement import (
     Integers,
     Placement,
-    RegionListener,
-    Topology,
     format_node_name,
-    plan_placement,
 )
-from meshfl.admin.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState, Registry
+from meshfl.admin.region_division import MeshDivision, SurveyedTopology, divide_mesh
+from meshfl.admin.region_placement import NodeListener, PlacedRegion, place_regions
+from meshfl.admin.registry import (
+    AUTHORITY_KEY_FILE,
+    REGION_LIST_FILE,
+    NodeRecord,
+    OperatorState,
+    Registry,
+)
 from meshfl.admin.settings import CHANGED_SETTINGS_FILE, RUN_FILE
 from meshfl.admin.sites import Site, plan_sites
 from meshfl.admin.tokens import ensure_token
@@ -31,9 +37,9 @@ from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, TransportName
 from meshfl.protocol.records import build_epoch
+from meshfl.protocol.regions import format_fleet_id
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.forked_workers import map_in_forks
-from meshfl.readings.link_survey import LinkSurvey
 from meshfl.storage.data_directory import Identity, format_directory
 from meshfl.storage.files import (
     PRIVATE_DIRECTORY_MODE,
@@ -50,12 +56,9 @@ MIN_DEVICES_PER_WORKER = 50_000
 INCOMPLETE_MARKER_FILE = "provisioning-incomplete"
 
 
-class FleetTopology(Topology, Protocol):
+class FleetTopology(SurveyedTopology, Protocol):
     @property
     def path(self) -> Path: ...
-
-    @property
-    def link_survey(self) -> LinkSurvey: ...
 
     def load_ratings(self) -> Mapping[str, float]: ...
 
@@ -70,13 +73,15 @@ def provision_fleet(
     api_port: int | None = None,
     remote_api: bool = False,
     transport: TransportName | None = None,
-    first_rows: Integers | None = None,
+    division: MeshDivision | None = None,
+    first_rows: Sequence[Integers] | None = None,
     report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
-    on_regions: RegionListener | None = None,
+    on_nodes: NodeListener | None = None,
 ) -> list[NodeEntry]:
     """Write the node directories, the operator's files and, last, nodes.json.
 
-    `first_rows` are the fleet's rows of the voters of epoch 0. The default is all.
+    `division` defaults to the islands. `first_rows` are each region's rows of the voters of epoch
+    0. The default is its connected part.
     """
     state_directory = state_directory.absolute()
     _check_no_state(state_directory)
@@ -86,26 +91,49 @@ def provision_fleet(
     if transport is None:
         has_one_device_per_node = len(sites) == len(fleet.device_ids)
         transport = TransportName.DTLS if has_one_device_per_node else TransportName.STREAM
-    placement = plan_placement(
-        fleet,
+    regions = place_regions(
+        division or divide_mesh(fleet),
         domains,
         has_cluster_trees=settings.has_cluster_trees,
         has_stream_links=transport == TransportName.STREAM,
-        link_survey=fleet.link_survey,
-        on_regions=on_regions,
+        on_nodes=on_nodes,
     )
     with _create_state_atomically(state_directory):
-        (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)
-        state = _create_operator_state(state_directory, settings.fleet_id, placement)
-        if first_rows is not None and len(first_rows) < len(placement.rows):
-            indexes = placement.rows.argsort()[first_rows].tolist()
-            state.registry.first_roster = build_epoch(0, indexes).encoded_roster
-        nodes = _register_nodes(
-            state, fleet.path, settings, placement, sites, transport, ratings_kw
+        authority = _create_operator_directory(state_directory, settings.fleet_id, regions)
+        create_config = partial(
+            NodeConfig,
+            fleet_directory=str(fleet.path.resolve()),
+            transport=transport,
+            api_token_sha256=ensure_token(state_directory / files.API_TOKEN_FILE),
+            metrics_token_sha256=ensure_token(state_directory / files.METRICS_TOKEN_FILE),
         )
-        write_node_directories(state, nodes, len(sites), report_progress)
-        state.save_registry()
-    return state.entries
+        contacts = [(format_node_name(n), str(site.mesh_address)) for n, site in enumerate(sites)]
+        entries: list[NodeEntry] = []
+        for placed, rows in zip(regions, first_rows or repeat(None), strict=False):
+            name = placed.region.name
+            registry = Registry(
+                device_ids=list(placed.placement.device_ids),
+                nodes=[],
+                first_roster=placed.encode_first_roster(rows),
+                region=placed.region,
+                fleet_node_count=len(sites) if name else 0,
+            )
+            state = OperatorState(state_directory, authority, registry)
+            region_settings = replace(settings, fleet_id=format_fleet_id(settings.fleet_id, name))
+            create_region_config = partial(create_config, settings=region_settings)
+            write_node_directories(
+                state,
+                _register_nodes(state, placed, sites, contacts, create_region_config, ratings_kw),
+                len(placed.nodes),
+                lambda count, _: report_progress(len(entries) + count, len(sites)),
+            )
+            write_file(state.registry_path, msgpack.encode(registry), PRIVATE_FILE_MODE)
+            entries.extend(state.entries)
+        sync_directory(state_directory / files.OPERATOR_DIRECTORY)
+        entries.sort(key=lambda entry: files.parse_node_number(entry.name))
+        files.write_node_list(state_directory, entries)
+        sync_directory(state_directory)
+    return entries
 
 
 def format_node(config_path: Path, data_directory: Path) -> None:
@@ -178,26 +206,27 @@ def _list_state_paths(state_directory: Path) -> list[Path]:
     return [path for pattern in patterns for path in state_directory.glob(pattern)]
 
 
-def _create_operator_state(
-    state_directory: Path, fleet_id: str, placement: Placement
-) -> OperatorState:
-    authority = create_authority(fleet_id)
-    key_path = state_directory / files.OPERATOR_DIRECTORY / AUTHORITY_KEY_FILE
-    write_file(key_path, encode_private_key(authority.key), PRIVATE_FILE_MODE)
+def _create_operator_directory(
+    state_directory: Path, fleet_id: str, regions: list[PlacedRegion]
+) -> Authority:
+    authority, directory = create_authority(fleet_id), state_directory / files.OPERATOR_DIRECTORY
+    directory.mkdir(PRIVATE_DIRECTORY_MODE)
+    write_file(directory / AUTHORITY_KEY_FILE, encode_private_key(authority.key), PRIVATE_FILE_MODE)
     write_file(state_directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
-    registry = Registry(device_ids=list(placement.device_ids), nodes=[])
-    return OperatorState(state_directory, authority, registry)
+    if len(regions) > 1:
+        write_file(directory / REGION_LIST_FILE, json.encode(regions[0].region.names) + b"\n")
+    return authority
 
 
-def _encode_nodes(placement: Placement) -> list[tuple[bytes, list[int]]]:
-    """Return each node's encoded specs and its peer nodes."""
-    node_count, device_count = len(placement.node_ranges), len(placement.device_ids)
+def _encode_nodes(placement: Placement, nodes: list[int]) -> list[tuple[bytes, list[int]]]:
+    """Return the encoded specs and the peer nodes of each of `nodes`."""
+    node_count, device_count = len(nodes), len(placement.device_ids)
     worker_count = min(cpu_count(), node_count, device_count // MIN_DEVICES_PER_WORKER)
 
     def encode_range(start: int, stop: int) -> list[tuple[bytes, list[int]]]:
         return [
             (msgpack.encode(placement.build_specs(node)), placement.get_peer_nodes(node))
-            for node in range(start, stop)
+            for node in nodes[start:stop]
         ]
 
     # The system libraries of macOS do not survive a fork.
@@ -210,40 +239,41 @@ def _encode_nodes(placement: Placement) -> list[tuple[bytes, list[int]]]:
 
 def _register_nodes(
     state: OperatorState,
-    fleet_directory: Path,
-    settings: FleetSettings,
-    placement: Placement,
+    placed: PlacedRegion,
     sites: list[Site],
-    transport: TransportName,
+    contacts: list[tuple[str, str]],
+    create_config: Callable[..., NodeConfig],
     ratings_kw: Mapping[str, float],
 ) -> Iterator[tuple[NodeRecord, EncodedProvisioning]]:
-    """Add each node to the registry, and yield the content of its directory."""
-    create_config = partial(
-        NodeConfig,
-        fleet_directory=str(fleet_directory.resolve()),
-        transport=transport,
-        api_token_sha256=ensure_token(state.state_directory / files.API_TOKEN_FILE),
-        metrics_token_sha256=ensure_token(state.state_directory / files.METRICS_TOKEN_FILE),
-        settings=settings,
-    )
-    peers = [(format_node_name(node), str(site.mesh_address)) for node, site in enumerate(sites)]
-    ranges = [(devices.start, devices.stop) for devices in placement.node_ranges]
-    encoded_nodes = _encode_nodes(placement)
-    for node, site in enumerate(sites):
-        (name, mesh_address), (encoded_specs, peer_nodes) = peers[node], encoded_nodes[node]
+    """Add each of a region's nodes to the registry, and yield the content of its directory.
+
+    `contacts` holds the name and the mesh address of each node of the fleet.
+    """
+    placement, region = placed.placement, placed.region
+    ranges = {
+        n: (placement.node_ranges[n].start, placement.node_ranges[n].stop) for n in placed.nodes
+    }
+    encoded_nodes = _encode_nodes(placement, placed.nodes)
+    for node, (encoded_specs, peer_nodes) in zip(placed.nodes, encoded_nodes, strict=True):
+        (name, mesh_address), site = contacts[node], sites[node]
         device_count = len(placement.node_ranges[node])
         config_path = os.path.join(state.state_directory, name, files.CONFIG_FILE)
+        border_links = placed.list_border_links(node)
         record = NodeRecord(
             config=create_config(
                 name=name,
                 failure_domain=site.failure_domain,
                 mesh_listen=str(site.mesh_address.get_listen_address()),
                 api_listen=str(site.api_address.get_listen_address()),
-                peers=dict(peers[peer] for peer in peer_nodes),
+                peers=dict(contacts[peer] for peer in peer_nodes),
+                border_peers=dict(contacts[files.parse_node_number(b.node)] for b in border_links),
             ),
-            entry=NodeEntry(name, config_path, site.api_url, mesh_address, device_count),
+            entry=NodeEntry(
+                name, config_path, site.api_url, mesh_address, device_count, region.name
+            ),
             initial_devices=ranges[node],
             initial_specs=Raw(encoded_specs),
+            initial_border_links=Raw(msgpack.encode(border_links)),
             serial=state.registry.allocate_serial(),
         )
         if ratings_kw:
@@ -256,6 +286,8 @@ def _register_nodes(
                 initial_device_count=len(placement.device_ids),
                 specs=record.initial_specs,
                 first_roster=state.registry.first_roster,
-                peer_devices={peers[peer][0]: ranges[peer] for peer in peer_nodes},
+                peer_devices={contacts[peer][0]: ranges[peer] for peer in peer_nodes},
+                region=region,
+                border_links=border_links,
             ),
         )

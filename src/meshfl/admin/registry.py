@@ -1,13 +1,14 @@
 """The operator's record of what was provisioned. No node reads it."""
 
 import time
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
-from msgspec import Raw, Struct, json, msgpack, toml
+from msgspec import Raw, Struct, json, msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.authority import (
@@ -19,6 +20,7 @@ from meshfl.admin.authority import (
     generate_key,
 )
 from meshfl.admin.tokens import generate_token
+from meshfl.client.status import format_names
 from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
@@ -34,6 +36,7 @@ from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decod
 from meshfl.node.credentials import KEY_SERIAL_BITS
 from meshfl.protocol.lineage import Lineage
 from meshfl.protocol.records import Version
+from meshfl.protocol.regions import ONLY_REGION, Region
 from meshfl.storage.files import (
     PRIVATE_FILE_MODE,
     create_file,
@@ -44,6 +47,11 @@ from meshfl.storage.files import (
 
 AUTHORITY_KEY_FILE = "ca.key"
 REGISTRY_FILE = "registry.msgpack"
+# The names of the regions, if the fleet has several. Each has its own REGISTRY_FILE.
+REGION_LIST_FILE = "regions.json"
+# The nodes that can be enrolled in one of several regions, and in all of them.
+NODE_BLOCK_SIZE = 1_000_000
+MAX_NODE_COUNT = 2_000_000_000
 
 
 class NodeRecord(Struct, kw_only=True):
@@ -62,6 +70,8 @@ class NodeRecord(Struct, kw_only=True):
     predecessors: list[tuple[NodeConfig, NodeEntry, bytes]] = []
     # The content of RATINGS_FILE.
     ratings_kw: dict[str, float] = {}
+    # Those of `init`, as in EncodedProvisioning.
+    initial_border_links: Raw = Raw(msgpack.encode([]))
 
     def save_predecessor(self) -> None:
         self.predecessors.append((self.config, self.entry, self.public_key))
@@ -89,6 +99,7 @@ class Registry(Struct, kw_only=True):
     format_version: Literal[1] = 1
     # By index; None for a revoked device, whose index is never reused.
     device_ids: list[str | None]
+    # By ascending number.
     nodes: list[NodeRecord]
     # Signed changes, by sequence number.
     changes: list[bytes] = []
@@ -99,6 +110,25 @@ class Registry(Struct, kw_only=True):
     generations: list[Generation] = []
     # By key.
     branch_revocations: dict[int, BranchRevocation] = {}
+    region: Region = ONLY_REGION
+    # The nodes that `init` created in all regions; 0 for the only region.
+    fleet_node_count: int = 0
+
+    def get_node(self, number: int) -> NodeRecord:
+        record = self.nodes[bisect_left(self.nodes, number, key=_get_node_number)]
+        assert _get_node_number(record) == number, f"the region has no node {number}"
+        return record
+
+    def compute_next_node_number(self) -> int:
+        """Each region has its own block of new numbers, which keeps the nodes' names unique."""
+        block_size = min(NODE_BLOCK_SIZE, MAX_NODE_COUNT // len(self.region.names))
+        first_number = self.fleet_node_count + self.region.number * block_size
+        number = max(first_number, _get_node_number(self.nodes[-1]) + 1)
+        if self.region.name and number >= first_number + block_size:
+            raise InputError(
+                f"the region {self.region.name!r} has used its {block_size:,} new nodes"
+            )
+        return number
 
     def add_branch_revocations(self, revocations: Iterable[BranchRevocation]) -> None:
         for revocation in revocations:
@@ -135,7 +165,8 @@ class Registry(Struct, kw_only=True):
 
     def get_initial_devices(self, node_names: Iterable[str]) -> dict[str, tuple[int, int]]:
         return {
-            name: self.nodes[files.parse_node_number(name)].initial_devices for name in node_names
+            name: self.get_node(files.parse_node_number(name)).initial_devices
+            for name in node_names
         }
 
     def map_device_hosts(self) -> dict[int, NodeRecord]:
@@ -160,7 +191,7 @@ class Registry(Struct, kw_only=True):
 
 @dataclass
 class OperatorState:
-    """The operator's side of a state directory."""
+    """The operator's side of one region of a state directory."""
 
     state_directory: Path
     authority: Authority
@@ -172,7 +203,15 @@ class OperatorState:
 
     @property
     def registry_path(self) -> Path:
-        return self.state_directory / files.OPERATOR_DIRECTORY / REGISTRY_FILE
+        return get_registry_path(self.state_directory, self.registry.region.name)
+
+    def list_foreign_entries(self) -> list[NodeEntry]:
+        """Return the nodes of the other regions."""
+        directory, region = self.state_directory, self.registry.region
+        if region.name and files.is_provisioned(directory):
+            return [e for e in files.read_node_list(directory) if e.region != region.name]
+        registries = (read_registry(directory, n) for n in region.names if n != region.name)
+        return [r.entry for registry in registries for r in registry.nodes if r.entry.device_count]
 
     def save_registry(self) -> None:
         self._write_registry(msgpack.encode(self.registry), self.entries)
@@ -185,8 +224,15 @@ class OperatorState:
     def _write_registry(self, content: bytes, entries: list[NodeEntry]) -> None:
         write_file(self.registry_path, content, PRIVATE_FILE_MODE)
         sync_directory(self.registry_path.parent)
+        if self.registry.region.name:
+            entries = [*entries, *self.list_foreign_entries()]
+            entries.sort(key=lambda entry: files.parse_node_number(entry.name))
         files.write_node_list(self.state_directory, entries)
         sync_directory(self.state_directory)
+
+
+def _get_node_number(record: NodeRecord) -> int:
+    return files.parse_node_number(record.entry.name)
 
 
 def write_node_directory(
@@ -203,7 +249,7 @@ def write_node_directory(
     create_file(directory / files.CERTIFICATE_FILE, issue_certificate(authority, record))
     create_file(directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
     create_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))
-    create_file(directory / files.CONFIG_FILE, toml.encode(record.config))
+    create_file(directory / files.CONFIG_FILE, files.encode_config(record.config))
     if record.ratings_kw:
         create_file(directory / files.RATINGS_FILE, json.encode(record.ratings_kw))
 
@@ -224,8 +270,23 @@ def issue_certificate(
     )
 
 
-def read_registry(state_directory: Path) -> Registry:
-    path = state_directory / files.OPERATOR_DIRECTORY / REGISTRY_FILE
+def get_registry_path(state_directory: Path, region_name: str) -> Path:
+    file_name = files.format_region_file(REGISTRY_FILE, region_name)
+    return state_directory / files.OPERATOR_DIRECTORY / file_name
+
+
+def list_region_names(state_directory: Path) -> list[str]:
+    """The only region of a fleet has the empty name."""
+    path = state_directory / files.OPERATOR_DIRECTORY / REGION_LIST_FILE
+    return decode_file(path, json.Decoder(list[str]).decode) if path.exists() else [""]
+
+
+def read_registry(state_directory: Path, region_name: str = "") -> Registry:
+    if region_name not in (names := list_region_names(state_directory)):
+        problem = f"has no region {region_name!r}" if region_name else "has several regions"
+        choices = f"one of {format_names(list(map(repr, names)))}" if any(names) else "no name"
+        raise InputError(f"{state_directory} {problem}; pass {choices} with --region")
+    path = get_registry_path(state_directory, region_name)
     return decode_file(path, msgpack.Decoder(Registry).decode)
 
 
@@ -241,7 +302,7 @@ def _adopt_edited_config(registry: Registry) -> None:
 
 
 @contextmanager
-def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
+def open_operator_state(state_directory: Path, region_name: str = "") -> Iterator[OperatorState]:
     """Lock and read the operator's files. The caller saves its changes with `save_registry`."""
     state_directory = state_directory.absolute()
     directory = state_directory / files.OPERATOR_DIRECTORY
@@ -250,7 +311,8 @@ def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
         directory / AUTHORITY_KEY_FILE, lambda key_pem: decode_authority(key_pem, certificate_pem)
     )
     with lock_directory(directory):
-        registry = read_registry(state_directory)
+        registry = read_registry(state_directory, region_name)
+        authority = Authority(authority.key, authority.certificate, region_name)
         # A revocation must exceed the serial numbers that another copy has issued, of which only
         # the clock may tell.
         registry.last_serial = max(registry.last_serial, time.time_ns() // 1000)

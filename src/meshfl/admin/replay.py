@@ -73,7 +73,7 @@ def discard_changes(state: OperatorState, kept_count: int) -> list[Path]:
                 registry.device_ids[index] = device_ids[index]
                 adjust_device_count(hosts[index], 1)
             case CertificateRevocation(node=name, has_successor=True, minimum_serial=serial):
-                _restore_predecessor(state, registry.nodes[parse_node_number(name)], serial)
+                _restore_predecessor(state, registry.get_node(parse_node_number(name)), serial)
     while not (registry.nodes[-1].enrolled_devices or range(*registry.nodes[-1].initial_devices)):
         registry.nodes.pop()
     discarded, registry.changes = registry.changes, registry.changes[:kept_count]
@@ -101,10 +101,10 @@ def _apply_change(
     match change:
         case Enrollment(spec=spec):
             number = parse_node_number(change.node)
-            if number == len(registry.nodes):
+            if number == registry.compute_next_node_number():
                 _adopt_node(state, number, change.addresses[change.node], new_nodes.get(number))
-                add_peers(registry.nodes[number], (hosts[index] for index in spec.neighbors))
-            record = hosts[spec.index] = registry.nodes[number]
+                add_peers(registry.get_node(number), (hosts[index] for index in spec.neighbors))
+            record = hosts[spec.index] = registry.get_node(number)
             record.enrolled_devices.append(spec.index)
             adjust_device_count(record, 1)
             registry.device_ids.append(spec.device_id)
@@ -117,7 +117,7 @@ def _apply_change(
             registry.last_serial = max(registry.last_serial, change.minimum_serial)
             if change.has_successor:
                 number = parse_node_number(change.node)
-                record = registry.nodes[number]
+                record = registry.get_node(number)
                 record.save_predecessor()
                 address = change.new_address or record.entry.mesh_address
                 _adopt_node(state, number, address, new_nodes.get(number))
@@ -128,13 +128,14 @@ def _apply_change(
 def _adopt_node(state: OperatorState, number: int, address: str, node: NewNode | None) -> None:
     """Add or update a node. A change of release 0.2 lacks `node`, so its key stays unknown."""
     registry, mesh_address = state.registry, parse_address(address)
-    is_new = number == len(registry.nodes)
+    is_new = number == registry.compute_next_node_number()
     if node is None:
-        node = replace(describe_new_node(registry.nodes[-1 if is_new else number]), public_key=b"")
+        known = registry.nodes[-1] if is_new else registry.get_node(number)
+        node = replace(describe_new_node(known), public_key=b"")
         node = replace(node, failure_domain=node.failure_domain + is_new)
     api_host = mesh_address.host if has_remote_api(registry) else LOOPBACK_HOST
     site = Site(mesh_address, Address(api_host, node.api_port), node.failure_domain)
-    record = add_node(state, site) if is_new else registry.nodes[number]
+    record = add_node(state, site) if is_new else registry.get_node(number)
     move_node(record, site)
     record.public_key, record.serial = node.public_key, node.serial
     registry.last_serial = max(registry.last_serial, node.serial)

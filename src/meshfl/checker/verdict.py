@@ -1,12 +1,14 @@
 """The result of checking histories."""
 
 from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
 from msgspec import Struct, json, structs
 
 from meshfl.protocol.history import Entry
+from meshfl.protocol.regions import Region
 
 Promise = Literal["P1", "P2", "P3", "P4", "liveness"]
 Status = Literal["passed", "violated", "incomplete"]
@@ -65,6 +67,30 @@ def merge_verdicts(verdicts: list[Verdict]) -> Verdict:
         max(verdict.device_count for verdict in verdicts),
         sum(verdict.epoch_count for verdict in verdicts),
         sum(verdict.saved_version_count for verdict in verdicts),
+    )
+
+
+def join_regions(verdicts: Mapping[Region, Verdict]) -> Verdict:
+    """Return the fleet's verdict, which is incomplete if a region has no history."""
+    regions = sorted(verdicts, key=lambda region: region.number)
+    named = [_name_region(region.name, verdicts[region]) for region in regions]
+    recorded_names = {region.name for region in regions}
+    names = dict.fromkeys(name for region in regions for name in region.names)
+    if missing_names := [repr(name) for name in names if name not in recorded_names]:
+        note = f"these regions have no history: {', '.join(missing_names)}"
+        named.append(Verdict("incomplete", (), (note,), 0, 0, 0))
+    device_count = sum(verdict.device_count for verdict in named)
+    return structs.replace(merge_verdicts(named), device_count=device_count)
+
+
+def _name_region(name: str, verdict: Verdict) -> Verdict:
+    if not name:
+        return verdict
+    prefix = f"region {name!r}: "
+    notes = verdict.notes + ("its histories are too incomplete",) * (verdict.status == "incomplete")
+    violations = (structs.replace(v, message=prefix + v.message) for v in verdict.violations)
+    return structs.replace(
+        verdict, violations=tuple(violations), notes=tuple(prefix + note for note in notes)
     )
 
 

@@ -19,10 +19,11 @@ from meshfl.checker.liveness import check_connected_lag, check_recovery, check_u
 from meshfl.checker.members import check_member_counts
 from meshfl.checker.replay import NodeReplay
 from meshfl.checker.stalls import check_cluster_stalls, check_fleet_stall
-from meshfl.checker.verdict import Findings, Status, Verdict, merge_verdicts
+from meshfl.checker.verdict import Findings, Status, Verdict, join_regions, merge_verdicts
 from meshfl.checker.versions import check_generation_names, check_versions
 from meshfl.errors import InputError
 from meshfl.protocol.history import Boot, Entry
+from meshfl.protocol.regions import Region
 
 __all__ = ["Verdict", "verify_entries", "verify_histories"]
 
@@ -55,20 +56,41 @@ def verify_entries(
     time, and every running device must end at most 3 rounds behind. With `assume_complete`, no
     entry can have been lost, so missing evidence is a violation.
     """
-    generations: dict[str, Generation] = defaultdict(lambda: Generation(assume_complete))
+    verdicts = verify_regions(entries, faults_end_time, assume_complete)
+    return (
+        join_regions(verdicts)
+        if verdicts
+        else Generation(assume_complete).check_promises(faults_end_time)
+    )
+
+
+def verify_regions(
+    entries: Iterable[Entry], faults_end_time: float | None, assume_complete: bool
+) -> dict[Region, Verdict]:
+    """Each region has its own log, so its histories alone prove its promises."""
+    regions: dict[Region, dict[str, Generation]] = defaultdict(dict)
     replays: dict[str, NodeReplay] = {}
     for entry in entries:
-        if isinstance(entry.event, Boot):
-            replays[entry.node] = generations[entry.event.fleet_id].open_replay(entry.node)
+        if isinstance(boot := entry.event, Boot):
+            generations = regions[boot.get_region()]
+            if boot.fleet_id not in generations:
+                generations[boot.fleet_id] = Generation(assume_complete)
+            replays[entry.node] = generations[boot.fleet_id].open_replay(entry.node)
         elif entry.node not in replays:
             raise InputError(
                 f"the history of {entry.node} does not start with a boot entry; pass the whole file"
             )
         replays[entry.node].apply_entry(entry)
-    *earlier, newest = sorted(
-        generations.values() or [Generation(assume_complete)],
-        key=lambda generation: max(generation.evidence.start_epochs),
-    )
+    return {
+        region: _check_generations(generations.values(), faults_end_time)
+        for region, generations in regions.items()
+    }
+
+
+def _check_generations(
+    generations: Iterable["Generation"], faults_end_time: float | None
+) -> Verdict:
+    *earlier, newest = sorted(generations, key=lambda item: max(item.evidence.start_epochs))
     for older, newer in combinations([*earlier, newest], 2):
         check_generation_names(older.evidence, newer.evidence, newer.findings)
     verdicts = [generation.check_promises(None) for generation in earlier]

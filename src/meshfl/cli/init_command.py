@@ -1,6 +1,7 @@
 """`meshfl init`."""
 
 import shlex
+from collections import Counter
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -56,6 +57,7 @@ def run_init(
     from meshfl.admin.device_files import read_device_ids
     from meshfl.admin.sites import parse_hosts
     from meshfl.api import init_fleet
+    from meshfl.client.status import format_names
 
     entries = init_fleet(
         fleet_directory,
@@ -70,6 +72,12 @@ def run_init(
     )
     device_count = sum(entry.device_count for entry in entries)
     print(f"Placed {device_count:,} devices on {len(entries):,} nodes.")
+    sizes: Counter[str] = Counter()
+    for entry in entries:
+        sizes[entry.region] += entry.device_count
+    if len(sizes) > 1:
+        names = format_names([f"{name} ({size:,} devices)" for name, size in sizes.most_common()])
+        print(f"Regions:      {names}; each trains its own models")
     print(f"Node list:    {state / NODE_LIST_FILE}")
     print(f"CA key:       {state / OPERATOR_DIRECTORY} (back it up; never copy it to a node)")
     print(f"Start a node: meshfl node {shlex.quote(entries[0].config)}")

@@ -44,6 +44,16 @@ ModelOption = Annotated[
 SeedOption = Annotated[
     int, typer.Option("--seed", min=0, metavar="S", help="Seed of all random choices.")
 ]
+RegionSizeOption = Annotated[
+    int | None,
+    typer.Option(
+        "--region-size",
+        min=3,
+        metavar="N",
+        help="Divide each island into connected regions of about N devices, each with its own "
+        "log and models. Default: one region per island, or per value of the column region.",
+    ),
+]
 SetOption = Annotated[
     list[str] | None,
     typer.Option(
@@ -111,6 +121,7 @@ SETTING_OPTIONS: OptionTable = {
     "horizon": (HorizonOption, None),
     "model": (ModelOption, None),
     "seed": (SeedOption, 0),
+    "region_size": (RegionSizeOption, None),
     "settings": (SetOption, None),
 }
 RUN_OPTIONS: OptionTable = {

@@ -241,6 +241,9 @@ class FleetInfo(Struct, frozen=True):
     pending_level: int | None = None
     # By identifier, the last round of each cluster that has ended in this generation.
     final_rounds: dict[str, int] = {}
+    # The node's region, which the other fields describe, and all regions; null and empty for one.
+    region: str | None = None
+    region_names: list[str] = []
 
 
 class DeviceGroup(Struct, frozen=True):
@@ -278,6 +281,8 @@ class NodeSummary(Struct, frozen=True):
     change_conflict: str | None = None
     # The devices of `groups` that have not joined the roster yet.
     nonvoter_count: int = 0
+    # As in FleetInfo.
+    region: str | None = None
 
 
 class ReadingReceipt(Struct, frozen=True, omit_defaults=True):

@@ -99,13 +99,13 @@ def rename_clusters(partition: bytes, prefix: str) -> bytes:
     return msgpack.encode(structs.replace(decode_record(partition), prefix=prefix))
 
 
-def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
+def plan_partition(summary: bytes, previous: bytes | None, region_prefix: str = "") -> bytes | None:
     """Return a partition for `summary`, or None if it has under 3 devices or `previous` fits it."""
     survey = decode_summary(summary)
     if len(survey.sample) + survey.others.counts.sum() < MIN_MEMBER_COUNT:
         return None
     if not previous:
-        return _encode_partition(*choose_landmarks(survey), FIRST_PREFIX, 1, {})
+        return _encode_partition(*choose_landmarks(survey), region_prefix + FIRST_PREFIX, 1, {})
     old, record = decode_partition(previous), decode_record(previous)
     nodes, grouping = choose_landmarks(survey, old.group_supernodes)
     scores = old.score_landmarks(nodes.centroids)
@@ -160,10 +160,11 @@ def inherit_numbers(overlaps: Floats, old_numbers: tuple[int, ...]) -> dict[int,
     return numbers
 
 
-def has_former_clusters(partition: bytes) -> bool:
+def has_former_clusters(partition: bytes, region_prefix: str = "") -> bool:
     """Return whether a predecessor of `partition` had a cluster identifier that it lacks."""
     record = decode_record(partition)
-    return record.prefix != FIRST_PREFIX or record.next_number - 1 > len(record.cluster_numbers)
+    is_renamed = record.prefix != region_prefix + FIRST_PREFIX
+    return is_renamed or record.next_number - 1 > len(record.cluster_numbers)
 
 
 def _encode_partition(

@@ -86,6 +86,8 @@ class ReplaceDevice(BaseAction, frozen=True):
     """Retire the device at the mesh position of the initial index `site`, and enroll a new one."""
 
     site: int
+    # The number of the region of `site`.
+    region: int = 0
 
 
 NodeAction = StopNode | StartNode | SnapshotDisk | SetPaused | SetConditions | SetDeviceRunning

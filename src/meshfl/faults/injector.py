@@ -6,7 +6,7 @@ node is derived from all active faults, and an action is issued whenever that st
 
 import math
 from collections import Counter
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import combinations, count, product
@@ -74,15 +74,17 @@ class FaultInjector:
     Also call `take_actions` at `next_deadline`. Times are seconds since the first node started.
     """
 
-    def __init__(self, fault_schedule: FaultSchedule, placement: Placement, seed: int) -> None:
-        fault_schedule.check_targets(len(placement.node_ranges), len(placement.device_ids))
+    def __init__(
+        self, fault_schedule: FaultSchedule, placements: Sequence[Placement], seed: int
+    ) -> None:
+        """`placements` are those of the regions."""
+        self._random = Random(seed)
+        self._tracker = FleetTracker(placements, self._random)
+        fault_schedule.check_targets(self._tracker.node_count, self._tracker.device_count)
         # The start time of each fault that has started.
         self.started_faults: list[tuple[float, Fault]] = []
         # When the last active fault ended; infinite while one is active.
         self.fault_free_since = 0.0
-        self._placement = placement
-        self._random = Random(seed)
-        self._tracker = FleetTracker(placement, self._random)
         self._nodes = [NodeState(actions.StartNode(n)) for n in range(self._tracker.node_count)]
         self._cut_counts: Counter[tuple[int, int]] = Counter()
         self._replaced_sites: set[int] = set()
@@ -242,8 +244,9 @@ class FaultInjector:
             return
         if is_wiped := is_running and device in state.wiped_devices:
             state.wiped_devices.remove(device)
+        index = self._tracker.locate_device(device)[1]
         self._actions.append(
-            actions.SetDeviceRunning(node, device, is_running, is_wiped, annotated_count)
+            actions.SetDeviceRunning(node, index, is_running, is_wiped, annotated_count)
         )
 
     def _draw_times(self, devices: list[int], spread_seconds: float) -> list[tuple[float, int]]:
@@ -274,7 +277,8 @@ class FaultInjector:
                 site = self._random.randrange(tracker.device_count)
                 self._replaced_sites.add(site)
                 tracker.cancel_recovery(site)
-                self._actions.append(actions.ReplaceDevice(site))
+                region, index = tracker.locate_device(site)
+                self._actions.append(actions.ReplaceDevice(index, region))
 
     def _run_partition(self, fault: schedule.Partition) -> Task:
         sides = self._tracker.resolve_nodes(fault.sides)
@@ -320,7 +324,7 @@ class FaultInjector:
                     self._expect_recovery(node)
 
     def _expect_recovery(self, node: int) -> None:
-        sites = self._placement.node_ranges[node]
+        sites = self._tracker.list_initial_devices(node)
         self._tracker.expect_recovery([site for site in sites if site not in self._replaced_sites])
 
     def _reconcile_node(self, node: int) -> None:
@@ -334,8 +338,8 @@ class FaultInjector:
             self._actions.append(state.next_start)
             state.is_running, state.next_start = True, actions.StartNode(node)
             self._actions += [
-                actions.SetDeviceRunning(node, device, is_running=False, annotated_count=0)
-                for device in +state.device_crash_counts
+                actions.SetDeviceRunning(node, index, is_running=False, annotated_count=0)
+                for _, index in map(self._tracker.locate_device, +state.device_crash_counts)
             ]
         is_paused = any(isinstance(fault, schedule.Pause) for fault in state.faults)
         if is_paused != state.is_paused:

@@ -1,16 +1,23 @@
 """Tells a run's observer about injected faults, which leave no history entries."""
 
+from collections.abc import Sequence
+from functools import partial
+
 import numpy as np
 
 from meshfl.admin.placement import Placement, format_node_name
 from meshfl.faults import actions
-from meshfl.report.observer import RunObserver
+from meshfl.report.regional_observer import Observer
+from meshfl.report.topology import Indexes, Mask
 
 
 def report_action(
-    observer: RunObserver, placement: Placement, action: actions.Action, time: float
+    observer: Observer, placements: Sequence[Placement], action: actions.Action, time: float
 ) -> None:
-    """Record that `action` was performed at `time`, on the clock of the history entries."""
+    """Record that `action` was performed at `time`, on the clock of the history entries.
+
+    `placements` are those of the regions.
+    """
     match action:
         case actions.StopNode():
             observer.stop_node(format_node_name(action.node))
@@ -20,15 +27,17 @@ def report_action(
             # Devices serve only what they have written.
             observer.set_node_paused(format_node_name(action.node), action.conditions.is_disk_full)
         case actions.SetCuts():
-            is_cut = np.zeros((len(placement.node_ranges),) * 2, np.bool_)
+            is_cut = np.zeros((len(placements[0].node_ranges),) * 2, np.bool_)
             for pair in action.blocked_pairs:
                 is_cut[pair] = is_cut[pair[::-1]] = True
-            get_nodes = placement.get_nodes
-            observer.set_cut(
-                lambda sources, targets: is_cut[get_nodes(sources), get_nodes(targets)]
-            )
+            for region, placement in zip(observer.list_regions(), placements, strict=True):
+                region.set_cut(partial(_find_cut_links, is_cut, placement))
     if text := describe_action(action):
         observer.add_annotation(text, time)
+
+
+def _find_cut_links(is_cut: Mask, placement: Placement, sources: Indexes, targets: Indexes) -> Mask:
+    return is_cut[placement.get_nodes(sources), placement.get_nodes(targets)]
 
 
 def describe_action(action: actions.Action) -> str | None:

@@ -1,8 +1,10 @@
 """Rebuilds a finished run from histories, data directories and result archives."""
 
 import heapq
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from operator import attrgetter
 from pathlib import Path
 
@@ -14,9 +16,11 @@ from meshfl.errors import InputError
 from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import CONFIG_FILE
 from meshfl.protocol.history import Boot, Entry, Persist, Provision, Start, Stop, Traffic, Vote
+from meshfl.protocol.regions import ONLY_REGION, Region
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.report.observer import SHUTDOWN_SECONDS, RunObserver
+from meshfl.report.regional_observer import Observer, create_observer, locate_regions, select_region
 from meshfl.report.served import ModelReader
 from meshfl.storage.data_directory import STATE_FILE
 
@@ -26,7 +30,7 @@ FINAL_STOP_DELAY_SECONDS = 0.25
 
 @dataclass(frozen=True)
 class CollectedRun:
-    observer: RunObserver
+    observer: Observer
     settings: FleetSettings
     read_model: ModelReader
     verdict: Verdict
@@ -64,27 +68,54 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
     )
 
 
-def observe_histories(fleet: Fleet, histories: Sequence[list[Entry]]) -> RunObserver:
+def observe_histories(fleet: Fleet, histories: Sequence[list[Entry]]) -> Observer:
     """Replay one history per node. Devices that are in no history count as stopped."""
-    observer = RunObserver(fleet.device_ids, fleet.links)
-    unrecorded_devices = set(range(len(fleet.device_ids)))
-    last_initial_index = 0
-    for entry in (entry for history in histories for entry in history):
+    region_histories = defaultdict(list)
+    for history in histories:
+        boot = history[0].event
+        region_histories[boot.get_region() if isinstance(boot, Boot) else ONLY_REGION].append(
+            history
+        )
+    if len({region.names for region in region_histories}) > 1:
+        raise InputError("the histories list different regions; pass those of one fleet")
+    region_ids = {r: _list_initial_ids(r, group) for r, group in region_histories.items()}
+    regions = locate_regions(fleet.device_ids, region_ids)
+    observer, completed_histories = create_observer(fleet.device_ids, fleet.links, regions), []
+    for region, group in region_histories.items():
+        for history in group:
+            region_observer = select_region(observer, history[0].node, region.name)
+            completed_histories.append(_mark_process_ends(history, region_observer))
+        _provision_devices(fleet, region_observer, group)
+    observer.add_entries(heapq.merge(*completed_histories, key=attrgetter("time")))
+    return observer
+
+
+def _list_initial_ids(region: Region, histories: Iterable[list[Entry]]) -> list[str]:
+    device_ids = {
+        index: device_id
+        for entry in chain.from_iterable(histories if region.name else ())
+        if isinstance(entry.event, Provision)
+        for index, device_id in zip(entry.devices, entry.event.device_ids, strict=True)
+    }
+    return [device_id for index, device_id in device_ids.items() if index < region.device_count]
+
+
+def _provision_devices(fleet: Fleet, observer: RunObserver, histories: list[list[Entry]]) -> None:
+    initial_count, last_initial_index = observer.device_count, 0
+    unrecorded_devices = set(range(initial_count))
+    for entry in chain.from_iterable(histories):
         if isinstance(entry.event, Provision):
             observer.provision_devices(entry.node, entry.devices, entry.event.device_ids)
             unrecorded_devices.difference_update(entry.devices)
         elif entry.event == Start(epoch=0):
             last_initial_index = max([last_initial_index, *entry.devices])
     unnamed_count = (observer.topology.row_indexes < 0).sum()
-    if len(unrecorded_devices) != unnamed_count or last_initial_index >= len(fleet.device_ids):
+    if len(unrecorded_devices) != unnamed_count or last_initial_index >= initial_count:
         raise InputError(
             f"the histories name devices that are not in {fleet.path}; "
             "pass the fleet directory that the nodes ran on"
         )
     observer.stop_devices(list(unrecorded_devices))
-    completed_histories = (_mark_process_ends(history, observer) for history in histories)
-    observer.add_entries(heapq.merge(*completed_histories, key=attrgetter("time")))
-    return observer
 
 
 def _read_histories(paths: Iterable[Path], histories: dict[str, list[Entry]]) -> Iterator[Entry]:
@@ -106,20 +137,17 @@ def _mark_process_ends(history: list[Entry], observer: RunObserver) -> Iterator[
             yield Entry(time, entry.node, observer.node_devices[entry.node].tolist(), Stop())
 
 
-def _annotate_exits(observer: RunObserver, histories: Sequence[list[Entry]]) -> None:
+def _annotate_exits(observer: Observer, histories: Sequence[list[Entry]]) -> None:
     """Add an event for each process that ended before the run did."""
     end_time = observer.end_time or max(h[-1].time for h in histories) - SHUTDOWN_SECONDS
+    node_devices = observer.node_devices
     for history in histories:
         entries = [entry for entry in history if not isinstance(entry.event, Traffic)]
         for entry, following in zip(entries, [*entries[1:], None], strict=True):
             if isinstance(following.event, Boot) if following else entry.time < end_time:
                 node, has_stopped = entry.node, isinstance(entry.event, Stop)
                 text = f"{node} stopped" if has_stopped else f"{node} crashed, or its history ends"
-                if (
-                    not following
-                    and node in observer.node_devices
-                    and not observer.has_member(node)
-                ):
+                if not following and node in node_devices and not observer.has_member(node):
                     text += "; its devices are revoked"
                 observer.add_annotation(text, entry.time)
 

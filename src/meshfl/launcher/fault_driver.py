@@ -3,10 +3,12 @@
 import signal
 import tempfile
 import time
+from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from meshfl.admin.placement import Placement, plan_placement
+from meshfl.admin.region_division import divide_mesh
+from meshfl.admin.region_placement import PlacedRegion, place_regions
 from meshfl.errors import InputError
 from meshfl.faults import actions
 from meshfl.faults.injector import FaultInjector
@@ -16,29 +18,36 @@ from meshfl.launcher import disk_faults
 from meshfl.launcher import fault_commands as commands
 from meshfl.launcher.device_replacement import DeviceReplacer
 from meshfl.launcher.local_fleet import LocalFleet
-from meshfl.node.config import NodeEntry, read_config, read_provisioning
+from meshfl.node.config import NodeEntry, read_config, read_initial_devices
 from meshfl.readings.fleet import Fleet
+from meshfl.report.regional_observer import select_region
 
 
 class FaultDriver:
     """`local_fleet` needs `fault_control`. Create the driver before the nodes start."""
 
     def __init__(self, local_fleet: LocalFleet, schedule: FaultSchedule, seed: int = 0) -> None:
-        placement = restore_placement(local_fleet.fleet, [node.entry for node in local_fleet.nodes])
-        self.injector = FaultInjector(schedule, placement, seed)
+        entries = [node.entry for node in local_fleet.nodes]
+        regions = restore_regions(local_fleet.fleet, entries)
+        self._placements = [region.placement for region in regions]
+        self.injector = FaultInjector(schedule, self._placements, seed)
         self._fleet = local_fleet
-        self._placement = placement
         self._blocked_pairs: frozenset[tuple[int, int]] = frozenset()
         self._snapshot_root = tempfile.TemporaryDirectory(prefix="meshfl-snapshots-")
-        self._replacer = DeviceReplacer(local_fleet.state_directory, placement)
+        self._replacers = {
+            r.region.name: DeviceReplacer(local_fleet.state_directory, r) for r in regions
+        }
         self._executor = ThreadPoolExecutor(1)
         self._replacement: Future[None] | None = None
-        self._pending_sites: list[int] = []
+        self._pending_sites: dict[str, list[int]] = defaultdict(list)
         local_fleet.entry_listeners.append(self.injector.observe_entry)
         # A fault may stop a node before its history names its devices.
-        for node, devices in zip(local_fleet.nodes, placement.node_ranges, strict=True):
-            device_ids = placement.device_ids[devices.start : devices.stop]
-            local_fleet.observer.provision_devices(node.name, list(devices), device_ids)
+        for placed in regions:
+            for node in placed.nodes:
+                name, devices = entries[node].name, placed.placement.node_ranges[node]
+                device_ids = placed.placement.device_ids[devices.start : devices.stop]
+                observer = select_region(local_fleet.observer, name, placed.region.name)
+                observer.provision_devices(name, list(devices), device_ids)
 
     def close(self) -> None:
         self._executor.shutdown()
@@ -51,8 +60,9 @@ class FaultDriver:
             self._replacement.result()
             self._replacement = None
         if self._replacement is None and self._pending_sites:
-            sites, self._pending_sites = self._pending_sites, []
-            self._replacement = self._executor.submit(self._replacer.replace_devices, sites)
+            name = next(iter(self._pending_sites))
+            replacer, sites = self._replacers[name], self._pending_sites.pop(name)
+            self._replacement = self._executor.submit(replacer.replace_devices, sites)
 
     def apply_action(self, action: actions.Action) -> None:
         match action:
@@ -61,10 +71,10 @@ class FaultDriver:
                 for node_index in range(len(self._fleet.nodes)):
                     self._send_cuts(node_index)
             case actions.ReplaceDevice():
-                self._pending_sites.append(action.site)
+                self._pending_sites[list(self._replacers)[action.region]].append(action.site)
             case _:
                 self._apply_node_action(action)
-        report_action(self._fleet.observer, self._placement, action, time.time())
+        report_action(self._fleet.observer, self._placements, action, time.time())
 
     def _apply_node_action(self, action: actions.NodeAction) -> None:
         node = self._fleet.nodes[action.node]
@@ -109,16 +119,26 @@ class FaultDriver:
         )
 
 
-def restore_placement(fleet: Fleet, entries: list[NodeEntry]) -> Placement:
+def restore_regions(fleet: Fleet, entries: list[NodeEntry]) -> list[PlacedRegion]:
     """Repeat the deterministic placement of `init`, by which a schedule names its targets."""
-    placement = plan_placement(
-        fleet, [read_config(entry.config).failure_domain for entry in entries]
+    initial_devices = [read_initial_devices(Path(entry.config)) for entry in entries]
+    names = {key: region.name for region, device_ids in initial_devices for key in device_ids}
+    is_complete = initial_devices[0][0].name and names.keys() == set(fleet.device_ids)
+    division = divide_mesh(
+        fleet, None, [names[key] for key in fleet.device_ids] if is_complete else None
     )
-    for entry, devices in zip(entries, placement.node_ranges, strict=True):
-        device_ids = [spec.device_id for spec in read_provisioning(entry.config).specs]
-        if device_ids != placement.device_ids[devices.start : devices.stop]:
-            raise InputError(
-                "faults need the fleet's initial topology and nodes, but they have changed since "
-                f"{entry.name} was provisioned; use a new --state directory"
-            )
-    return placement
+    order = initial_devices[0][0].names
+    division.regions.sort(key=lambda mesh: order.index(mesh.name) if mesh.name in order else 0)
+    regions = place_regions(division, [read_config(e.config).failure_domain for e in entries])
+    for placed in regions:
+        for node in placed.nodes:
+            devices = placed.placement.node_ranges[node]
+            if (
+                initial_devices[node][1]
+                != placed.placement.device_ids[devices.start : devices.stop]
+            ):
+                raise InputError(
+                    "faults need the fleet's initial topology and nodes, but they have changed "
+                    f"since {entries[node].name} was provisioned; use a new --state directory"
+                )
+    return regions

@@ -3,6 +3,7 @@
 import shlex
 import signal
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from heapq import merge
@@ -21,14 +22,15 @@ from meshfl.launcher.node_process import NodeProcess
 from meshfl.launcher.pid_file import read_pid, remove_pid
 from meshfl.launcher.preloading import PreloadedProcesses
 from meshfl.launcher.stored_models import StoredModels
-from meshfl.node.config import DATA_DIRECTORY, NodeEntry, read_node_list
+from meshfl.node.config import DATA_DIRECTORY, NodeEntry, read_initial_devices, read_node_list
 from meshfl.node.options import ExitCode
 from meshfl.protocol.history import Entry, Start
+from meshfl.protocol.regions import Region
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.decoded_file import DECODED_PATH_VARIABLE
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.parallel_decoding import decode_fleet_file
-from meshfl.report.observer import RunObserver
+from meshfl.report.regional_observer import RegionRows, create_observer, locate_regions
 from meshfl.report.served import ModelReader
 from meshfl.storage.files import lock_directory
 
@@ -42,6 +44,15 @@ def build_fleet_arguments(fleet: Fleet, settings: FleetSettings) -> list[str]:
         f"--round-interval={settings.round_interval_seconds}",
         f"--train-fraction={settings.train_fraction}",
     ]
+
+
+def _read_regions(fleet: Fleet, entries: Sequence[NodeEntry]) -> list[RegionRows]:
+    """Return nothing for a fleet of one region."""
+    region_ids: dict[Region, list[str]] = defaultdict(list)
+    for entry in filter(attrgetter("region"), entries):
+        region, device_ids = read_initial_devices(Path(entry.config))
+        region_ids[region] += device_ids
+    return locate_regions(fleet.device_ids, region_ids)
 
 
 class LocalFleet:
@@ -65,7 +76,9 @@ class LocalFleet:
         self.settings = read_run_config(entries[0].config).settings
         arguments = [*build_fleet_arguments(fleet, self.settings), *node_arguments]
         self.nodes = [NodeProcess(entry, arguments, fault_control) for entry in entries]
-        self.observer = RunObserver(fleet.device_ids, fleet.links)
+        self.observer = create_observer(
+            fleet.device_ids, fleet.links, _read_regions(fleet, entries)
+        )
         self.entry_listeners: list[Callable[[Entry], None]] = [self.observer.add_entry]
         # One message for each node that exited with an error.
         self.failures: list[str] = []
@@ -122,7 +135,8 @@ class LocalFleet:
 
     def build_model_reader(self) -> ModelReader:
         """Return a reader of the models that the nodes have stored so far."""
-        nodes = sorted(self.nodes, key=lambda node: node.name != self.observer.proposer_node)
+        proposer_nodes = {region.proposer_node for region in self.observer.list_regions()}
+        nodes = sorted(self.nodes, key=lambda node: node.name not in proposer_nodes)
         directories = [node.data_directory for node in nodes]
         directories += (path.with_name(DATA_DIRECTORY) for path in self._external_nodes.entries)
         return StoredModels(dict.fromkeys(directories)).read_model

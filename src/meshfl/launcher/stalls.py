@@ -45,9 +45,9 @@ class StallReporter:
 
     def _get_deadline_seconds(self) -> float:
         fleet, observer = self._fleet, self._fleet.observer
-        have_all_started = len(observer.node_devices) == len(fleet.nodes)
-        is_first_report = have_all_started and not observer.heads and not self._report_seconds
-        if is_first_report and observer.startup_seconds is not None:
+        is_first_report = not self._report_seconds and not observer.heads
+        have_all_started = is_first_report and len(observer.node_devices) == len(fleet.nodes)
+        if have_all_started and observer.startup_seconds is not None:
             return observer.startup_seconds + BOOTSTRAP_TIMEOUT_SECONDS
         round_seconds = observer.rounds[-1].elapsed_seconds if observer.rounds else 0.0
         interval_seconds = observer.epochs.get_round_interval(fleet.settings.round_interval_seconds)

@@ -11,8 +11,9 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
-from meshfl.admin.placement import RegionListener
 from meshfl.admin.provisioning import provision_fleet
+from meshfl.admin.region_division import MeshDivision
+from meshfl.admin.region_placement import NodeListener
 from meshfl.admin.settings import (
     build_settings,
     get_run_defaults,
@@ -23,6 +24,7 @@ from meshfl.admin.settings import (
 )
 from meshfl.archive.layout import read_newest_epoch
 from meshfl.errors import InputError, MeshflError
+from meshfl.launcher.topology_check import divide_fleet
 from meshfl.learning.registry import check_new_model, load_model
 from meshfl.node.config import (
     CONFIG_FILE,
@@ -33,6 +35,7 @@ from meshfl.node.config import (
     read_fleet_path,
     read_node_list,
     read_provisioning,
+    read_provisioning_header,
 )
 from meshfl.node.storage.export import open_snapshot
 from meshfl.protocol.policy import TRIED_SETTINGS
@@ -51,9 +54,10 @@ def count_available_cores() -> int:
     return os.cpu_count() or 1
 
 
-def choose_node_count(device_count: int) -> int:
+def choose_node_count(*region_sizes: int) -> int:
+    device_count = sum(region_sizes)
     useful_count = min(math.ceil(device_count / DEFAULT_DEVICES_PER_NODE), count_available_cores())
-    return min(max(useful_count, MIN_DEFAULT_NODE_COUNT), device_count)
+    return max(useful_count, sum(min(size, MIN_DEFAULT_NODE_COUNT) for size in region_sizes))
 
 
 @dataclass(frozen=True)
@@ -66,9 +70,14 @@ class StatePlan:
     settings: FleetSettings
     stored_settings: FleetSettings
     node_count: int
-    is_new: bool
+    # None if the state exists.
+    division: MeshDivision | None
 
-    def create_state(self, on_regions: RegionListener | None = None) -> None:
+    @property
+    def is_new(self) -> bool:
+        return self.division is not None
+
+    def create_state(self, on_nodes: NodeListener | None = None) -> None:
         """Provision the nodes on loopback addresses, unless they exist, and record the run."""
         if self.is_new:
             provision_fleet(
@@ -76,7 +85,8 @@ class StatePlan:
                 self.stored_settings,
                 self.state_directory,
                 node_count=self.node_count,
-                on_regions=on_regions,
+                division=self.division,
+                on_nodes=on_nodes,
             )
         with lock_directory(self.state_directory):
             write_run_record(self.state_directory, self.settings)
@@ -88,6 +98,7 @@ def plan_state(
     node_count: int | None,
     setting_values: Mapping[str, Any],
     default_values: Mapping[str, Any] | None = None,
+    region_size: int | None = None,
 ) -> StatePlan:
     """Both mappings hold fields of FleetSettings.
 
@@ -95,15 +106,18 @@ def plan_state(
     """
     open_ended_values = get_run_defaults(None, needs_held_out_range=False)
     default_values = {**open_ended_values, **(default_values or {})}
-    is_new = not is_provisioned(state_directory)
-    if is_new:
+    division = None if is_provisioned(state_directory) else divide_fleet(fleet, region_size)
+    if division:
         stored_values = {**default_values, **open_ended_values, **setting_values}
         stored = build_settings(secrets.token_hex(8), fleet, stored_values)
-        actual_count = node_count or choose_node_count(len(fleet.device_ids))
+        sizes = (len(mesh.device_ids) for mesh in division.regions)
+        actual_count = node_count or choose_node_count(*sizes)
         trained_fraction = 0.0
     else:
         entries = read_node_list(state_directory)
         _check_devices(fleet, state_directory, entries)
+        if region_size is not None:
+            _check_region_size(fleet, state_directory, entries[0], region_size)
         stored, actual_count = read_config(entries[0].config).settings, len(entries)
         if node_count not in (None, actual_count) and node_count == _count_initial_nodes(
             state_directory
@@ -122,8 +136,8 @@ def plan_state(
     settings = replace(stored, **run_values | read_changed_settings(state_directory))
     requested_values = {**setting_values, "nodes": node_count or actual_count}
     _check_values(state_directory, asdict(settings) | {"nodes": actual_count}, requested_values)
-    (check_new_model if is_new else load_model)(settings)
-    return StatePlan(fleet, state_directory, settings, stored, actual_count, is_new)
+    (check_new_model if division else load_model)(settings)
+    return StatePlan(fleet, state_directory, settings, stored, actual_count, division)
 
 
 def _discard_refused_settings(state_directory: Path, entries: Sequence[NodeEntry]) -> None:
@@ -162,6 +176,14 @@ def _check_values(
         )
 
 
+def _check_region_size(
+    fleet: Fleet, state_directory: Path, entry: NodeEntry, region_size: int
+) -> None:
+    actual_count = len(read_provisioning_header(Path(entry.config)).region.names)
+    requested_count = len(divide_fleet(fleet, region_size).regions)
+    _check_values(state_directory, {"regions": actual_count}, {"regions": requested_count})
+
+
 def _check_devices(fleet: Fleet, state_directory: Path, entries: list[NodeEntry]) -> None:
     """Accept the fleet directory that the state was created for, or that directory moved."""
     original_path = read_fleet_path(entries[0].config)
@@ -170,13 +192,14 @@ def _check_devices(fleet: Fleet, state_directory: Path, entries: list[NodeEntry]
             f"{state_directory} was created for the fleet {original_path}, not {fleet.path}; "
             "pass that fleet, or choose another --state directory"
         )
-    device_ids = set(fleet.device_ids)
+    device_ids, region_sizes, is_subset = set(fleet.device_ids), {}, True
     for provisioning in (read_provisioning(entry.config) for entry in entries):
-        if provisioning.initial_device_count is None:
-            continue
-        is_subset = device_ids.issuperset(spec.device_id for spec in provisioning.specs)
-        if not is_subset or provisioning.initial_device_count != len(device_ids):
-            raise InputError(
-                f"the devices of {fleet.path} have changed since {state_directory} was created; "
-                "restore devices.csv and use `meshfl device`, or choose another --state directory"
-            )
+        if provisioning.initial_device_count is not None:
+            is_subset &= device_ids.issuperset(spec.device_id for spec in provisioning.specs)
+            region_sizes[provisioning.region] = provisioning.initial_device_count
+    is_complete = any(len(region.names) == len(region_sizes) for region in region_sizes)
+    if not is_subset or (is_complete and sum(region_sizes.values()) != len(device_ids)):
+        raise InputError(
+            f"the devices of {fleet.path} have changed since {state_directory} was created; "
+            "restore devices.csv and use `meshfl device`, or choose another --state directory"
+        )

@@ -71,8 +71,10 @@ def provision_nodes(plan: StatePlan, preloaded: PreloadedProcesses) -> None:
     """Create the state. Meanwhile the `preloaded` nodes prepare the readings of their devices."""
     fleet_directory = str(plan.fleet.path.resolve())
 
-    def request_preparations(device_ids: list[str], node_ranges: list[range]) -> None:
-        for node, indexes in enumerate(node_ranges[: len(preloaded.processes)]):
+    def request_preparations(device_ids: list[str], node_ranges: dict[int, range]) -> None:
+        for node, indexes in node_ranges.items():
+            if node >= len(preloaded.processes):
+                break
             devices = dict(zip(indexes, device_ids[indexes.start : indexes.stop], strict=True))
             request = ReadingRequest(fleet_directory, plan.settings, devices)
             preloaded.request_preparation(format_node_name(node), request)

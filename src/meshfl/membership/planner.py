@@ -49,7 +49,8 @@ class MembershipPlan(NamedTuple):
 
 
 class MembershipPlanner:
-    def __init__(self, has_field_links: bool) -> None:
+    def __init__(self, has_field_links: bool, region_prefix: str = "") -> None:
+        self._region_prefix = region_prefix
         self._has_field_links = has_field_links
         self._counter = MemberCounter(has_field_links)
         self._drift = DriftMonitor()
@@ -98,7 +99,8 @@ class MembershipPlanner:
         entries = _add_conductances(entries, survey)
         record = ProposeRecord(roster, head.partition, entries, policy, member_table=table)
         if head.partition and policy.min_version != head.record.policy.min_version:
-            renamed = rename_clusters(head.partition, format_restart_prefix(head, policy))
+            prefix = format_restart_prefix(head, policy, self._region_prefix)
+            renamed = rename_clusters(head.partition, prefix)
             return replace(record, partition=renamed, clusters=_restart_chains(entries, renamed))
         return record
 
@@ -113,7 +115,8 @@ class MembershipPlanner:
         """Return the partition that `answer` calls for, if any."""
         survey = get_survey(answer)
         if not head.partition:
-            return None if survey.summary is None else plan_partition(survey.summary, None)
+            summary = survey.summary
+            return None if summary is None else plan_partition(summary, None, self._region_prefix)
         if record.partition != head.partition or not may_repartition(present_count, head):
             return None
         locked_ids = select_locked_ids(record.clusters, record.policy)
@@ -241,11 +244,12 @@ def _restart_chains(entries: tuple[ClusterEntry, ...], renamed: bytes) -> tuple[
     )
 
 
-def format_restart_prefix(head: Epoch, policy: Policy) -> str:
+def format_restart_prefix(head: Epoch, policy: Policy, region_prefix: str = "") -> str:
     """Return the prefix of the clusters whose chains `policy` restarts, such as "m7-".
 
     One position can be applied in several generations, so the prefix keeps that of `recover`.
     """
-    generation = re.match(r"g[0-9a-f]+-", next(iter(head.cluster_indexes)))
+    cluster_id = next(iter(head.cluster_indexes))
+    generation = re.match(r"g[0-9a-f]+-", cluster_id.removeprefix(region_prefix))
     term = f"t{policy.term}" if policy.term else ""
-    return f"{generation[0] if generation else ''}m{policy.change_count}{term}-"
+    return f"{region_prefix}{generation[0] if generation else ''}m{policy.change_count}{term}-"

@@ -40,6 +40,7 @@ from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
 from meshfl.node.transport.change_driver import describe_conflict
 from meshfl.node.transport.selection import create_transport
+from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
 from meshfl.protocol.workload import Workload
@@ -69,7 +70,9 @@ class Node:
         self.stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.state_writer = StoreWriter(stores.state, self.request_stop)
         self.readings_writer = StoreWriter(stores.readings, self.request_stop)
-        self.credentials = Credentials(options.config_path.parent)
+        header = read_provisioning_header(options.config_path)
+        self.region = header.region
+        self.credentials = Credentials(options.config_path.parent, self.region.name)
         self._change_store = ChangeStore(stores.state, self.state_writer)
         self.store_changes = self._change_store.store_changes
         self.changes = ChangeLog(self.credentials.verify_signature, config.name, self._change_store)
@@ -79,7 +82,7 @@ class Node:
         self._device_ids = {spec.index: spec.device_id for spec in specs}
         self.transport = create_transport(
             config,
-            read_provisioning_header(options.config_path),
+            header,
             self.credentials,
             self.changes,
             self,
@@ -90,7 +93,7 @@ class Node:
         else:
             self.forecasting = self._load_readings(options, specs, stores)
             workload = self.forecasting.workload
-        self.host = self._create_host(options, specs, workload)
+        self.host = self._create_host(options, specs, header.border_links, workload)
         self.host.disk_health.has_other_write_failure = self._has_write_failure
         self.host.disk_health.get_write_seconds = self.state_writer.get_write_seconds
         self.host.health.has_duplicate = lambda: bool(self.transport.duplicates.get_reason())
@@ -339,7 +342,11 @@ class Node:
         )
 
     def _create_host(
-        self, options: NodeOptions, specs: list[DeviceSpec], workload: Workload
+        self,
+        options: NodeOptions,
+        specs: list[DeviceSpec],
+        border_links: list[BorderLink],
+        workload: Workload,
     ) -> Host:
         config = self.config
         capture = options.capture_directory and CaptureWriter(
@@ -359,6 +366,8 @@ class Node:
             seed=secrets.randbits(64),
             hop_seconds=self.transport.hop_seconds,
             field_links=self.transport.field_links,
+            region=self.region,
+            border_links=border_links,
             revoked_devices=self.changes.revoked_devices,
             directives=self.changes.directives,
             incarnations=self.changes.incarnations,

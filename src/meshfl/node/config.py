@@ -13,6 +13,8 @@ from pyroaring import BitMap
 
 from meshfl.errors import InputError
 from meshfl.node.addresses import parse_address
+from meshfl.protocol.borders import BorderLink
+from meshfl.protocol.regions import ONLY_REGION, Region, format_region_key
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.storage.files import write_file
 
@@ -73,6 +75,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     settings: FleetSettings
     # Address to dial for each neighboring node.
     peers: dict[str, str] = {}
+    # The same for the nodes of other regions that a border link leads to.
+    border_peers: dict[str, str] = {}
 
 
 class ProvisioningHeader(Struct, frozen=True, kw_only=True):
@@ -89,6 +93,8 @@ class ProvisioningHeader(Struct, frozen=True, kw_only=True):
     peer_devices: dict[str, tuple[int, int]] | None = None
     # The serialized roster of epoch 0, unless it holds all initial devices.
     first_roster: bytes | None = None
+    region: Region = ONLY_REGION
+    border_links: list[BorderLink] = []
 
 
 class Provisioning(ProvisioningHeader, frozen=True, kw_only=True):
@@ -101,11 +107,21 @@ class EncodedProvisioning(ProvisioningHeader, frozen=True, kw_only=True):
     specs: msgspec.Raw
 
 
+class _NamedDevice(Struct, array_like=True, gc=False):
+    index: int
+    device_id: str
+
+
+class _NamedDevices(Struct):
+    specs: list[_NamedDevice]
+    region: Region = ONLY_REGION
+
+
 def build_first_roster(initial_device_count: int, first_roster: bytes | None) -> BitMap:
     return BitMap.deserialize(first_roster) if first_roster else BitMap(range(initial_device_count))
 
 
-class NodeEntry(Struct, frozen=True):
+class NodeEntry(Struct, frozen=True, omit_defaults=True):
     """An element of nodes.json."""
 
     name: str
@@ -113,6 +129,8 @@ class NodeEntry(Struct, frozen=True):
     api_url: str
     mesh_address: str
     device_count: int
+    # Empty for the only region of a fleet.
+    region: str = ""
 
     def relocate(self, state_directory: Path) -> "NodeEntry":
         """Return the entry with `config` under the state directory's present location."""
@@ -123,6 +141,13 @@ class NodeEntry(Struct, frozen=True):
 
 def parse_node_number(name: str) -> int:
     return int(name.removeprefix("node-"))
+
+
+def format_region_file(file_name: str, region_name: str) -> str:
+    """Return the name of a region's own copy of a file, such as "registry.north.msgpack"."""
+    return (
+        file_name.replace(".", f".{format_region_key(region_name)}.") if region_name else file_name
+    )
 
 
 def hash_token(token: str) -> str:
@@ -147,7 +172,8 @@ def read_config(path: Path | str) -> NodeConfig:
         lambda content: msgspec.convert(tomllib.loads(content.decode("utf-8-sig")), NodeConfig),
     )
     try:
-        for address in (config.mesh_listen, config.api_listen, *config.peers.values()):
+        peers = config.peers | config.border_peers
+        for address in (config.mesh_listen, config.api_listen, *peers.values()):
             parse_address(address)
     except InputError as error:
         raise InputError(f"{path}: {error}") from None
@@ -160,7 +186,14 @@ def read_fleet_path(config_path: Path | str) -> Path:
 
 
 def write_config(path: Path | str, config: NodeConfig) -> None:
-    write_file(Path(path), msgspec.toml.encode(config))
+    write_file(Path(path), encode_config(config))
+
+
+def encode_config(config: NodeConfig) -> bytes:
+    values = msgspec.to_builtins(config)
+    if not config.border_peers:
+        del values["border_peers"]
+    return msgspec.toml.encode(values)
 
 
 def read_provisioning(config_path: Path | str) -> Provisioning:
@@ -171,6 +204,13 @@ def read_provisioning(config_path: Path | str) -> Provisioning:
 def read_provisioning_header(config_path: Path) -> ProvisioningHeader:
     path = config_path.with_name(PROVISIONING_FILE)
     return decode_file(path, msgspec.msgpack.Decoder(ProvisioningHeader).decode)
+
+
+def read_initial_devices(config_path: Path) -> tuple[Region, list[str]]:
+    """Return a node's region and the identifiers of its `specs`, without decoding their links."""
+    path = config_path.with_name(PROVISIONING_FILE)
+    content = decode_file(path, msgspec.msgpack.Decoder(_NamedDevices).decode)
+    return content.region, [spec.device_id for spec in content.specs]
 
 
 def read_peer_devices(path: Path) -> dict[str, tuple[int, int]]:

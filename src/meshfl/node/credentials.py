@@ -12,6 +12,7 @@ from typing import Any
 
 from meshfl.errors import InputError, ProtocolError
 from meshfl.node.config import CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
+from meshfl.protocol.regions import bind_payload
 
 DEVICE_GRANT_PREFIX = "urn:meshfl:v1:devices:"
 # deploy/forecast_alerts.yml uses the same period.
@@ -110,8 +111,8 @@ def verify_authority_signature(authority_pem: bytes, payload: bytes, signature: 
 class Credentials:
     """The key and certificates of a node directory. They trust the fleet's authority alone."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, region_name: str = "") -> None:
+        self.directory, self._region_name = directory, region_name
         self.renewal_callbacks: list[Callable[[], None]] = []
         self._logged_warning: str | None = None
         try:
@@ -161,6 +162,7 @@ class Credentials:
         logger.info("loaded the certificate with serial number %d", renewed.serial)
 
     def verify_signature(self, payload: bytes, signature: bytes) -> None:
+        payload = bind_payload(self._region_name, payload)
         verify_authority_signature(self.authority_pem.encode(), payload, signature)
 
     def _load_chain(self, context: ssl.SSLContext) -> None:

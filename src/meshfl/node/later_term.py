@@ -50,7 +50,7 @@ async def fetch_later_term(
 
     Return whether there was one. The wait ends early once `is_stopping()` is true.
     """
-    credentials = Credentials(config_path.parent)
+    credentials = Credentials(config_path.parent, read_provisioning_header(config_path).region.name)
     errors: list[BaseException] = []
     with closing(StoreWriter(store, errors.append)) as writer, mesh_socket.dup() as listener:
         change_store = ChangeStore(store, writer)

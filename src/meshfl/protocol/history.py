@@ -5,10 +5,11 @@ hexadecimal. A device's events appear in the order in which they happened, and b
 or response that depends on them leaves the node. A restarted node appends to its history.
 """
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from meshfl.protocol.policy import SettingValues
 from meshfl.protocol.records import decode_indexes
+from meshfl.protocol.regions import ONLY_REGION, Region
 
 HISTORY_FORMAT_VERSION = 1
 
@@ -27,6 +28,11 @@ class Boot(BaseEvent, frozen=True, tag="boot"):
     is_unnamed: bool = False
     # The name of the process's file under --capture. Releases up to 0.3.0 did not record it.
     capture_file: str = ""
+    # Absent for the only region of a fleet.
+    region: Region | UnsetType = UNSET
+
+    def get_region(self) -> Region:
+        return self.region if isinstance(self.region, Region) else ONLY_REGION
 
 
 class Provision(BaseEvent, frozen=True, tag="provision"):

@@ -16,6 +16,7 @@ from meshfl.protocol import levels
 from meshfl.protocol.boots import NodeBoot
 from meshfl.protocol.failed_proposer import FailedProposer
 from meshfl.protocol.policy import LinkedDirective, Policy, SetSettings, SettingValues
+from meshfl.protocol.regions import ONLY_REGION, Region
 from meshfl.protocol.settings import FleetSettings
 
 # Two lines of a terminal. A description can travel to every device in each round.
@@ -147,6 +148,7 @@ class Platform:
     own_incarnations: Mapping[int, int]
     incarnations: Mapping[int, int]
     boot: NodeBoot
+    region: Region = ONLY_REGION
     # False while the node cannot load the model that the policy names.
     has_model: bool = True
     max_level: int = field(default_factory=lambda: levels.MAX_LEVEL)

@@ -14,7 +14,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator
 from numpy.typing import NDArray
 
-from meshfl.report.observer import RunObserver
+from meshfl.report.regional_observer import Observer
 
 UNASSIGNED_COLOR = "#c4c9d1"
 # Events within this fraction of the time axis share one label, which is at most as wide.
@@ -82,7 +82,7 @@ def draw_errors(
     return _encode_figure(figure)
 
 
-def draw_timeline(observer: RunObserver, colors: Mapping[str, str]) -> str:
+def draw_timeline(observer: Observer, colors: Mapping[str, str]) -> str:
     """Draw one row per cluster: a marker where each version was first served, filled if saved."""
     figure, axes = _create_axes(10.5, 1.2 + 0.33 * len(colors), "seconds since the start", "")
     for row, (cluster_id, color) in enumerate(colors.items()):

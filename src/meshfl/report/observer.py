@@ -9,8 +9,7 @@ An enrolled member is *unobserved* while no history names it. It delays no round
 """
 
 import math
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 from operator import attrgetter
 
 import numpy as np
@@ -18,49 +17,23 @@ from numpy.typing import NDArray
 
 from meshfl.protocol import history
 from meshfl.report.decided_epochs import DecidedEpochs, build_roster_mask
+from meshfl.report.observed_run import CompletedRound, ObservedRun, ServedVersion
 from meshfl.report.restarts import RECOVERY_ROUND_LIMIT, RestartTracker
 from meshfl.report.topology import CutPredicate, Indexes, Mask, ObservedTopology
-from meshfl.report.trained_range import TrainedRange
 
 COMPLETION_PERCENT = 99
 # The end of a run interrupts a round. That one counts as unfinished only if it has taken this many
 # median rounds, plus the time for a shutdown.
 UNFINISHED_ROUND_FACTOR = 3
 SHUTDOWN_SECONDS = 3.0
+SNAPSHOT_LIMIT = 64
 
 # Bits of a device's exclusion mask. It is connected while the mask is zero.
 _STOPPED, _PAUSED, _RECOVERING, _ISOLATED, _REMOVED = 1, 2, 4, 8, 16
 
 
-@dataclass(frozen=True)
-class ServedVersion:
-    cluster_id: str
-    version: int
-    round: int
-    model_hash: str
-    first_served_seconds: float
-
-
-@dataclass(frozen=True)
-class CompletedRound:
-    """99% of connected devices served `round` or later at `elapsed_seconds`."""
-
-    round: int
-    start_seconds: float
-    elapsed_seconds: float
-    connected_count: int
-    # The highest round that those devices served, by cluster.
-    cluster_rounds: dict[str, int]
-    # RunObserver.get_served_positions() at that time; kept for the first `snapshot_limit` rounds.
-    served_positions: NDArray[np.int32] | None
-
-    @property
-    def duration_seconds(self) -> float:
-        return self.elapsed_seconds - self.start_seconds
-
-
-class RunObserver:
-    """Consumes the entries of all nodes, roughly in time order.
+class RunObserver(ObservedRun):
+    """Consumes the entries of all nodes of a region, roughly in time order.
 
     `device_ids` and `links` (pairs of rows) are those of the fleet directory. Arguments named
     `time` are on the clock of the entries. Results are in seconds since `start_time`, which
@@ -73,32 +46,18 @@ class RunObserver:
         links: Indexes,
         *,
         start_time: float | None = None,
-        snapshot_limit: int = 64,
+        snapshot_limit: int = SNAPSHOT_LIMIT,
+        fleet_run: ObservedRun | None = None,
     ) -> None:
+        super().__init__(start_time, fleet_run)
         self.topology = ObservedTopology(device_ids, links)
-        self.start_time = start_time
-        self.elapsed_seconds = 0.0
-        # When `meshfl up` stopped its nodes, unless a node has booted since. Others may outlive it.
-        self.end_time: float | None = None
         self.epochs = DecidedEpochs(len(device_ids))
-        self.trained_range = TrainedRange()
         # When the newest epoch was decided.
         self.epoch_seconds = 0.0
         self.proposer_node: str | None = None
         # When the last node had loaded its readings and first started its devices.
         self.startup_seconds: float | None = None
         self.bootstrap_seconds: float | None = None
-        # New chains begin at round 1, and so reset this to 0.
-        self.completed_round = 0
-        self.rounds: list[CompletedRound] = []
-        # The index in `rounds` of the first round after that reset.
-        self.first_round_index = 0
-        self.versions: list[ServedVersion] = []
-        self.saves: dict[str, list[tuple[float, history.Save]]] = {}
-        self.waves: list[tuple[float, history.WaveEnd]] = []
-        # Changes of the proposer, and faults that a driver reports: (seconds, text).
-        self.annotations: list[tuple[float, str]] = []
-        self.halt_reasons: list[str] = []
         self.restarts = RestartTracker()
         self.node_devices: dict[str, Indexes] = {}
         self.connected_count = len(device_ids)
@@ -151,6 +110,9 @@ class RunObserver:
         present_count = self.connected_count + self._unobserved_count
         return self.connected_count > 0 and 2 * present_count > self.epochs.roster_size
 
+    def list_regions(self) -> list["RunObserver"]:
+        return [self]
+
     def has_member(self, node: str) -> bool:
         return bool((self._exclusions[self.node_devices[node]] & _REMOVED == 0).any())
 
@@ -177,25 +139,37 @@ class RunObserver:
 
         An unfinished round at the end of the run adds bytes only.
         """
-        numbers = {served.version for served in self.versions} | self.epochs.frozen_numbers
+        numbers = {
+            served.version for served in self._version_positions
+        } | self.epochs.frozen_numbers
         return self._byte_counts[self.is_member & ~self._is_unobserved] / max(len(numbers), 1)
 
     def get_served_positions(self) -> NDArray[np.int32]:
         """Return the position in `versions` of the version each device served last, or -1."""
         return self._served_positions.copy()
 
-    def get_saved_seconds(self, completed: CompletedRound) -> float | None:
-        """Return when the last of a round's clusters reported it saved, or None if one has not."""
-        current_ids = {head.cluster_id for head in self.heads}
-        saved_seconds = []
-        for cluster_id, round_number in completed.cluster_rounds.items():
-            saves = self.saves.get(cluster_id, ())
-            seconds = next((at for at, save in saves if save.round >= round_number), None)
-            if seconds is not None:
-                saved_seconds.append(seconds)
-            elif cluster_id in current_ids or not current_ids:
-                return None
-        return max(saved_seconds, default=completed.elapsed_seconds)
+    def get_row_positions(self, served_positions: NDArray[np.int32]) -> NDArray[np.int32]:
+        """Reorder the members' `served_positions` from device indexes to rows."""
+        indexes, is_member = self.topology.row_indexes, self.is_member
+        # An earlier round's snapshot lacks the indexes of devices that were enrolled later.
+        padding = 0, len(is_member) - len(served_positions)
+        positions = np.pad(served_positions, padding, constant_values=-1)
+        return np.where((indexes >= 0) & is_member[indexes], positions[indexes], -1)
+
+    def find_member_rows(self) -> NDArray[np.intp]:
+        """A row that no history names counts unless the histories name all members."""
+        indexes, is_member = self.topology.row_indexes, self.is_member
+        named_count = sum(is_member[devices].sum() for devices in self.node_devices.values())
+        has_unnamed = named_count < is_member.sum()
+        return np.flatnonzero(np.where(indexes >= 0, is_member[indexes], has_unnamed))
+
+    def list_servable_positions(self) -> list[int]:
+        """A version from before a change of the horizon or the model is no longer served."""
+        min_version = self.epochs.newest.min_version
+        return [i for served, i in self._version_positions.items() if served.version >= min_version]
+
+    def summarize_restarts(self) -> dict[str, int | None]:
+        return self.restarts.summarize_waits()
 
     def has_finished_round(self, round_number: int) -> bool:
         """Return whether `round_number` or a later round is both completed and saved."""
@@ -221,10 +195,6 @@ class RunObserver:
         period_seconds = max(interval_seconds, median_seconds) or age_seconds
         round_count = max(int(age_seconds / period_seconds), 1)
         return [age_seconds - index * period_seconds for index in range(round_count)]
-
-    def add_entries(self, entries: Iterable[history.Entry]) -> None:
-        for entry in entries:
-            self.add_entry(entry)
 
     def add_entry(self, entry: history.Entry) -> None:
         seconds = self._advance_clock(entry.time)
@@ -262,9 +232,6 @@ class RunObserver:
                 self.stop_node(entry.node)
             case history.Traffic():
                 self._byte_counts[entry.devices] += np.array(event.byte_counts, int)
-
-    def add_annotation(self, text: str, time: float) -> None:
-        self.annotations.append((self._advance_clock(time), text))
 
     def provision_devices(self, node: str, devices: list[int], device_ids: Sequence[str]) -> None:
         self._extend_arrays(max(devices, default=-1) + 1)
@@ -307,13 +274,6 @@ class RunObserver:
             self._byte_counts = np.pad(self._byte_counts, padding)
             self._was_in_roster = np.pad(self._was_in_roster, padding)
             self._is_unobserved = np.pad(self._is_unobserved, padding, constant_values=True)
-
-    def _advance_clock(self, time: float) -> float:
-        if self.start_time is None:
-            self.start_time = time
-        seconds = time - self.start_time
-        self.elapsed_seconds = max(self.elapsed_seconds, seconds)
-        return seconds
 
     def _get_end_seconds(self) -> float:
         """Return the end of the run. It extends beyond `end_time` only if the rounds went on."""

@@ -13,12 +13,11 @@ from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.report import charts
 from meshfl.report.evaluation import evaluate_models
-from meshfl.report.observer import RunObserver
+from meshfl.report.regional_observer import Observer
 from meshfl.report.served import (
     ModelReader,
     collect_served_models,
     count_label_pairs,
-    find_member_rows,
     get_row_clusters,
 )
 
@@ -44,7 +43,7 @@ class ErrorCurve:
 
 def render_page(
     summary: Mapping[str, Any],
-    observer: RunObserver,
+    observer: Observer,
     fleet: Fleet,
     settings: FleetSettings,
     read_model: ModelReader,
@@ -54,7 +53,7 @@ def render_page(
     cluster_ids += [version.cluster_id for version in observer.versions]
     colors = charts.assign_colors(list(dict.fromkeys(cluster_ids)))
     images = {"traffic": charts.draw_traffic(observer.get_bytes_per_round())}
-    if fleet.positions is not None and len(rows := find_member_rows(observer)):
+    if fleet.positions is not None and len(rows := observer.find_member_rows()):
         clusters = get_row_clusters(observer)
         images["map"] = charts.draw_map(fleet.positions[rows], [clusters[i] for i in rows], colors)
     if observer.versions:
@@ -83,7 +82,7 @@ def format_number(value: float | None, decimal_count: int = 0) -> str:
 
 
 def compute_error_curve(
-    observer: RunObserver, fleet: Fleet, settings: FleetSettings, read_model: ModelReader
+    observer: Observer, fleet: Fleet, settings: FleetSettings, read_model: ModelReader
 ) -> ErrorCurve | None:
     """Evaluate what devices served at the end of some rounds, most densely the first ones."""
     current_rounds = observer.rounds[observer.first_round_index :]
@@ -119,7 +118,7 @@ def compute_error_curve(
     return ErrorCurve(errors_by_round, evaluation.error, len(evaluation.device_errors["served"]))
 
 
-def describe_main_labels(observer: RunObserver, fleet: Fleet) -> dict[str, str]:
+def describe_main_labels(observer: Observer, fleet: Fleet) -> dict[str, str]:
     """Return each cluster's most common label, with its share of the labeled members."""
     counts = count_label_pairs(observer, fleet)
     member_counts = Counter(cluster_id for _, cluster_id in counts.elements())

@@ -6,18 +6,21 @@ from typing import Self
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn
 
-from meshfl.report.observer import CompletedRound, RunObserver
+from meshfl.report.observed_run import CompletedRound
+from meshfl.report.observer import RunObserver
+from meshfl.report.regional_observer import Observer
 
 REFRESH_INTERVAL_SECONDS = 0.1
 # Without a terminal, the status is logged after this long without any other line.
 STATUS_INTERVAL_SECONDS = 15.0
+MAX_LISTED_CLUSTERS = 64
 
 
 class ProgressDisplay:
     """A context manager. `refresh` is rate-limited, so call it as often as is convenient."""
 
     def __init__(
-        self, observer: RunObserver, target_round: int | None = None, console: Console | None = None
+        self, observer: Observer, target_round: int | None = None, console: Console | None = None
     ) -> None:
         self._observer = observer
         self._target_round = target_round
@@ -34,7 +37,7 @@ class ProgressDisplay:
         self._task = self._progress.add_task("", total=1.0)
         self._refresh_time = self._log_time = time.monotonic()
         self._is_bootstrap_logged = False
-        self._logged_epoch = 0
+        self._logged_epochs = [0] * len(observer.list_regions())
         self._logged_round_count = 0
         self._logged_annotation_count = 0
 
@@ -73,14 +76,20 @@ class ProgressDisplay:
             self._is_bootstrap_logged = True
             sizes = ", ".join(
                 f"{head.cluster_id} {head.member_count + head.learner_count:,}"
-                for head in observer.heads
+                for head in observer.heads[:MAX_LISTED_CLUSTERS]
             )
+            if len(observer.heads) > MAX_LISTED_CLUSTERS:
+                sizes += f" and {len(observer.heads) - MAX_LISTED_CLUSTERS:,} more clusters"
             events.append((observer.bootstrap_seconds, f"clusters and their members: {sizes}"))
-        elif observer.epoch > self._logged_epoch and (text := self._describe_skipping_clusters()):
-            events.append((observer.epoch_seconds, text))
+        else:
+            for region, logged_epoch in zip(
+                observer.list_regions(), self._logged_epochs, strict=True
+            ):
+                if region.epoch > logged_epoch and (text := _describe_skipping_clusters(region)):
+                    events.append((region.epoch_seconds, text))
         for completed in observer.rounds[self._logged_round_count :]:
             events.append((completed.elapsed_seconds, self._describe_round(completed)))
-        self._logged_epoch = observer.epoch
+        self._logged_epochs = [region.epoch for region in observer.list_regions()]
         self._logged_annotation_count = len(observer.annotations)
         self._logged_round_count = len(observer.rounds)
         for seconds, text in sorted(events, key=lambda event: event[0]):
@@ -101,17 +110,6 @@ class ProgressDisplay:
             f"{completed.duration_seconds:.2f} s, {completed.connected_count:,} devices connected"
         )
 
-    def _describe_skipping_clusters(self) -> str | None:
-        """A cluster that skips an epoch holds back the fleet's round, so say that others go on."""
-        epoch, heads = self._observer.epoch, self._observer.heads
-        skipping_ids = [head.cluster_id for head in heads if head.version < epoch]
-        if not skipping_ids:
-            return None
-        return (
-            f"epoch {epoch}: new versions for {len(heads) - len(skipping_ids)} of {len(heads)} "
-            f"clusters, none for {', '.join(skipping_ids)}"
-        )
-
     def _describe_status(self) -> str:
         observer = self._observer
         running_count = observer.get_running_count()
@@ -125,3 +123,16 @@ class ProgressDisplay:
             f"{self._format_round(observer.completed_round + 1)}: served by "
             f"{observer.ahead_count:,} of {observer.connected_count:,} devices"
         )
+
+
+def _describe_skipping_clusters(region: RunObserver) -> str | None:
+    """A cluster that skips an epoch holds back the fleet's round, so say that others go on."""
+    epoch, heads = region.epoch, region.heads
+    skipping_ids = [head.cluster_id for head in heads if head.version < epoch]
+    # With several regions, the first epoch of one precedes the line about the bootstrap.
+    if not skipping_ids or region.epoch_seconds == region.bootstrap_seconds:
+        return None
+    return (
+        f"epoch {epoch}: new versions for {len(heads) - len(skipping_ids)} of {len(heads)} "
+        f"clusters, none for {', '.join(skipping_ids)}"
+    )

@@ -33,12 +33,13 @@ class RestartTracker:
     def record_stop(self, devices: Indexes | list[int]) -> None:
         self._interrupted_counts.update(self._take_waits(np.asarray(devices).tolist()))
 
-    def summarize_waits(self) -> dict[str, int | None]:
+    def summarize_waits(self, *others: "RestartTracker") -> dict[str, int | None]:
         """A restart that never served counts, as a lower bound, if it exceeded the limit."""
-        pending = Counter(self.round_count - count for count in self._start_counts.values())
-        waits = (pending + self._interrupted_counts).elements()
+        trackers = self, *others
+        waits = [t.round_count - count for t in trackers for count in t._start_counts.values()]
+        waits += (wait for t in trackers for wait in t._interrupted_counts.elements())
         unserved = [wait for wait in waits if wait > RECOVERY_ROUND_LIMIT]
-        values = [*self._served_counts.elements(), *unserved]
+        values = [wait for t in trackers for wait in t._served_counts.elements()] + unserved
         percentiles = {
             name: int(np.percentile(values, percent, method="higher")) if values else None
             for name, percent in (("p50", 50), ("p99", 99), ("max", 100))

@@ -1,6 +1,7 @@
 """The report of a run, from either driver."""
 
-from collections import Counter
+import math
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from operator import itemgetter
 from pathlib import Path
@@ -14,7 +15,8 @@ from meshfl.errors import MeshflError
 from meshfl.protocol.history import VisibleRange
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
-from meshfl.report.observer import RunObserver
+from meshfl.report.progress import MAX_LISTED_CLUSTERS
+from meshfl.report.regional_observer import Observer, RegionalObserver
 from meshfl.report.scoring import score_contingency_table
 from meshfl.report.served import ModelReader, collect_served_models, count_label_pairs
 
@@ -25,7 +27,7 @@ MAX_EVALUATED_DEVICES = 4_000
 
 
 def write_outputs(
-    observer: RunObserver,
+    observer: Observer,
     fleet: Fleet,
     settings: FleetSettings,
     read_model: ModelReader,
@@ -68,7 +70,7 @@ def write_outputs(
 
 
 def resolve_settings(
-    observer: RunObserver, fleet: Fleet, settings: FleetSettings, replay_steps: int = 0
+    observer: Observer, fleet: Fleet, settings: FleetSettings, replay_steps: int = 0
 ) -> FleetSettings:
     """Return `settings` with the newest epoch's values and the range that was trained on.
 
@@ -85,7 +87,7 @@ def write_json_report(path: Path, summary: Mapping[str, Any]) -> None:
     path.write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
 
 
-def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) -> dict[str, Any]:
+def build_summary(observer: Observer, fleet: Fleet, settings: FleetSettings) -> dict[str, Any]:
     """Return the report's fields that need no readings. Each error is None."""
     byte_rates = observer.get_bytes_per_round()
     unfinished_seconds = observer.list_unfinished_rounds(settings.round_interval_seconds)
@@ -130,7 +132,7 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
         "unfinished_round_count": len(unfinished_seconds),
         "stalled_seconds": max(unfinished_seconds, default=0.0),
         "never_served_count": observer.count_never_served(),
-        "restart_rounds": observer.restarts.summarize_waits(),
+        "restart_rounds": observer.summarize_restarts(),
         "wave_seconds": {
             kind: compute_percentiles(durations)
             | {"count": len(durations), "timeout_count": timeout_counts[kind]}
@@ -146,11 +148,30 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
         ],
         "error": dict.fromkeys(ERROR_NAMES),
         "load_error": None,
-    }
+    } | summarize_regions(observer, settings)
+
+
+def summarize_regions(observer: Observer, settings: FleetSettings) -> dict[str, Any]:
+    """Return the field `regions`, unless the fleet has only one."""
+    if not isinstance(observer, RegionalObserver):
+        return {}
+    stalled_names = observer.list_stalled_regions(settings.round_interval_seconds)
+    regions = [
+        {
+            "region": name,
+            "device_count": region.member_count,
+            "epoch": region.epoch,
+            "round": region.completed_round,
+            "stalled": name in stalled_names,
+        }
+        for name, region in observer.regions.items()
+    ]
+    unknown = {"device_count": None, "epoch": None, "round": None, "stalled": True}
+    return {"regions": regions + [{"region": name} | unknown for name in observer.missing_names]}
 
 
 def evaluate_run(
-    observer: RunObserver,
+    observer: Observer,
     fleet: Fleet,
     settings: FleetSettings,
     read_model: ModelReader,
@@ -165,8 +186,7 @@ def evaluate_run(
     served = collect_served_models(observer, observer.get_served_positions(), read_model)
     if not served:
         return {}
-    min_version = observer.epochs.newest.min_version
-    round_count = max(v.round for v in observer.versions if v.version >= min_version)
+    round_count = max(observer.versions[i].round for i in observer.list_servable_positions())
     evaluation = evaluate_models(
         fleet,
         settings,
@@ -184,10 +204,18 @@ def evaluate_run(
     }
 
 
-def score_clusters(observer: RunObserver, fleet: Fleet) -> float | None:
-    """Return the adjusted Rand index over the labeled devices that served a model, if any."""
-    counts = count_label_pairs(observer, fleet)
-    return score_contingency_table(counts) if counts else None
+def score_clusters(observer: Observer, fleet: Fleet) -> float | None:
+    """Return the adjusted Rand index over the labeled devices that served a model, if any.
+
+    With several regions, it is the mean of their indexes, weighted by those devices.
+    """
+    tables: dict[str, Counter[tuple[str, str]]] = defaultdict(Counter)
+    has_regions = isinstance(observer, RegionalObserver)
+    for (label, cluster_id), count in count_label_pairs(observer, fleet).items():
+        tables[cluster_id.partition("-")[0] if has_regions else ""][label, cluster_id] = count
+    total_count = sum(table.total() for table in tables.values())
+    scores = (score_contingency_table(t) * (t.total() / total_count) for t in tables.values())
+    return min(math.fsum(scores), 1.0) if tables else None
 
 
 def compute_percentiles(values: Sequence[float]) -> dict[str, float | None]:
@@ -204,6 +232,11 @@ def describe_delays(summary: Mapping[str, Any]) -> list[str]:
             f"Stalled for the last {summary['stalled_seconds']:,.1f} s; "
             f"rounds that never completed: {summary['unfinished_round_count']:,}"
         )
+    regions = summary.get("regions", [])
+    if names := [entry["region"] for entry in regions if entry["epoch"] is None]:
+        lines.append(f"Regions without a history: {', '.join(names)}")
+    if names := [e["region"] for e in regions if e["stalled"] and e["epoch"] is not None]:
+        lines.append(f"Stalled regions: {', '.join(names)}")
     if summary["never_served_count"]:
         lines.append(f"Devices that never served a version: {summary['never_served_count']:,}")
     if summary["restart_rounds"]["count"]:
@@ -220,10 +253,14 @@ def format_summary(summary: Mapping[str, Any]) -> str:
     if not summary["clusters"]:
         return "The run ended before it decided an epoch with clusters."
     lines = ["Clusters of {device_count:,} devices at epoch {epoch}:".format(**summary)]
+    if regions := summary.get("regions"):
+        lines = [f"Clusters of {summary['device_count']:,} devices in {len(regions):,} regions:"]
     lines += [
         "  {cluster_id}: {member_count:,} members, round {round}, version {version}".format(**entry)
-        for entry in summary["clusters"]
+        for entry in summary["clusters"][:MAX_LISTED_CLUSTERS]
     ]
+    if (omitted_count := len(summary["clusters"]) - MAX_LISTED_CLUSTERS) > 0:
+        lines.append(f"  {omitted_count:,} more clusters are in the output of --report")
     if summary["adjusted_rand_index"] is not None:
         lines.append(
             f"Adjusted Rand index against the labels: {summary['adjusted_rand_index']:.3f}"

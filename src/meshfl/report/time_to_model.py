@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.report.evaluation import compute_reference, evaluate_models
-from meshfl.report.observer import RunObserver
+from meshfl.report.regional_observer import Observer
 from meshfl.report.served import ModelReader, collect_served_models
 from meshfl.report.summary import resolve_settings
 
@@ -54,7 +54,7 @@ class TimeToModel:
 
 
 def measure_time_to_model(
-    observer: RunObserver,
+    observer: Observer,
     fleet: Fleet,
     settings: FleetSettings,
     read_model: ModelReader,

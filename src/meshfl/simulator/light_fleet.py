@@ -16,12 +16,20 @@ from random import Random
 
 import numpy as np
 
-from meshfl.admin.placement import Coordinates, Integers, plan_placement
+from meshfl.admin.placement import Coordinates, Integers
+from meshfl.admin.region_division import divide_mesh
 from meshfl.learning.signature import compute_signatures
 from meshfl.protocol.records import Epoch
+from meshfl.protocol.regions import Region
 from meshfl.protocol.settings import AggregationMode, FleetSettings
-from meshfl.simulator.channel import draw_link_qualities
-from meshfl.simulator.plan import SimulationOptions, SimulationPlan
+from meshfl.readings.link_survey import NO_SURVEY, LinkSurvey
+from meshfl.simulator.node_data import NodeDataFactory
+from meshfl.simulator.plan import (
+    REGION_SEED_STRIDE,
+    SimulationOptions,
+    SimulationPlan,
+    plan_simulation,
+)
 from meshfl.synthetic.generator import generate_fleet
 from meshfl.synthetic.geometry import generate_mesh
 from meshfl.synthetic.scenarios import Territory
@@ -50,6 +58,7 @@ class LightFleet:
     partial_drift_share: float = 0.0
     # This share of the devices has no signature until a random epoch.
     late_signature_share: float = 0.0
+    region_size: int | None = None
 
 
 @dataclass(frozen=True)
@@ -57,6 +66,7 @@ class Mesh:
     device_ids: list[str]
     positions: Coordinates
     links: Integers
+    link_survey: LinkSurvey = NO_SURVEY
 
 
 def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None) -> SimulationPlan:
@@ -71,15 +81,13 @@ def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None
         round_interval_seconds=fleet.round_interval_seconds,
         aggregation_mode=fleet.aggregation_mode,
     )
-    load_node_data = partial(LightWorkload, fleet, compute_signature_pool(), options.seed)
-    placement = plan_placement(
-        mesh,
-        domains,
-        has_cluster_trees=settings.has_cluster_trees,
-        has_stream_links=options.profile.radio is None,
-    )
-    qualities = draw_link_qualities(mesh, placement, options.profile.radio, options.seed)
-    return SimulationPlan(placement, settings, load_node_data, options, qualities)
+
+    def create_factory(region: Region) -> NodeDataFactory:
+        seed = options.seed + REGION_SEED_STRIDE * region.number
+        return partial(LightWorkload, fleet, compute_signature_pool(), seed)
+
+    division = divide_mesh(mesh, fleet.region_size)
+    return plan_simulation(division, domains, settings, create_factory, options)
 
 
 @cache

@@ -22,7 +22,6 @@ from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback, Recorder
 from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
 from meshfl.protocol import history
-from meshfl.protocol.records import Epoch
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.channel import Channel
 from meshfl.simulator.connections import Connections
@@ -63,13 +62,15 @@ class NodeOutcome(Struct, frozen=True):
 
 
 class SimulatedNode:
-    """Appends its history to `entries`, and the events for other nodes to `outbox`."""
+    """Appends its history to `entries`, and the events for other nodes to `outbox`.
+
+    `plan` is that of its region.
+    """
 
     def __init__(
         self,
         number: int,
         plan: SimulationPlan,
-        first_epoch: Epoch,
         entries: list[history.Entry],
         outbox: list[Envelope],
         capture: CaptureWriter | None,
@@ -101,7 +102,7 @@ class SimulatedNode:
         self._message_count = self._device_error_count = 0
         self._handshake_count = 0
         self._longest_queue_seconds = 0.0
-        format_store(self.disk.store, self._specs, first_epoch)
+        format_store(self.disk.store, self._specs, plan.first_epoch)
 
     def add_event(self, envelope: Envelope) -> None:
         heappush(self._events, envelope)
@@ -241,6 +242,7 @@ class SimulatedNode:
             field_links=field_links,
             revoked_devices=self._revoked_devices,
             incarnations=dict.fromkeys(self._specs, 1) if self._incarnation else None,
+            region=self._plan.region,
             record=record,
             capture=self._capture.write_message if self._capture else None,
         )

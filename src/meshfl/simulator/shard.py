@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable
 
 from meshfl.checker.capture import CaptureWriter
 from meshfl.protocol.history import Entry
-from meshfl.protocol.records import build_epoch
 from meshfl.simulator.events import Envelope
 from meshfl.simulator.node import NodeOutcome, SimulatedNode
 from meshfl.simulator.plan import SimulationPlan
@@ -21,9 +20,10 @@ class Shard:
         self._outbox: list[Envelope] = []
         directory = plan.options.capture_directory
         self._capture = CaptureWriter(directory, "simulation") if directory else None
-        epoch = build_epoch(0, range(len(plan.placement.device_ids)))
         self.nodes = {
-            number: SimulatedNode(number, plan, epoch, self._entries, self._outbox, self._capture)
+            number: SimulatedNode(
+                number, plan.select_region(number), self._entries, self._outbox, self._capture
+            )
             for number in node_numbers
         }
 

@@ -49,8 +49,25 @@ from meshfl.simulator.workers import WorkerPool
 MIN_DEFERRING_DEVICE_COUNT = 10_000
 
 
+class RegionOperator:
+    """What the simulated operator knows about one region."""
+
+    def __init__(self, plan: SimulationPlan) -> None:
+        self.placement = plan.placement
+        self.nodes = sorted(set(plan.placement.device_nodes.tolist()))
+        self.signer = ChangeSigner(plan.placement, plan.options.change_batch_seconds)
+        self.revoked_devices = BitMap()
+        self.new_indexes = count(len(plan.placement.device_ids))
+        # The current device at each site whose first device was replaced.
+        self.site_devices: dict[int, int] = {}
+        self.enrollments: dict[int, Enroll] = {}
+
+
 class Simulation:
-    """A context manager. Leaving it shuts the nodes down and fills `outcomes`."""
+    """A context manager. Leaving it shuts the nodes down and fills `outcomes`.
+
+    An argument named `region` is the number of the region to which a device index belongs.
+    """
 
     def __init__(self, plan: SimulationPlan, *, keep_history: bool = True) -> None:
         placement, options = plan.placement, plan.options
@@ -60,12 +77,15 @@ class Simulation:
         # The history of all nodes in time order; empty unless `keep_history`.
         self.entries: list[Entry] = []
         self.outcomes: dict[int, NodeOutcome] = {}
-        # The devices that exist, and those that were replaced.
+        # The devices that exist.
         self.device_count = len(placement.device_ids)
-        self.revoked_devices = BitMap()
-        self._signer = ChangeSigner(placement, options.change_batch_seconds)
-        self.signed_changes = self._signer.signed_changes
-        self.injector = FaultInjector(options.faults, placement, options.seed)
+        self.operators = list(map(RegionOperator, plan.list_regions()))
+        # Those of the first region.
+        self.revoked_devices = self.operators[0].revoked_devices
+        self.signed_changes = self.operators[0].signer.signed_changes
+        placements = [operator.placement for operator in self.operators]
+        self.injector = FaultInjector(options.faults, placements, options.seed)
+        self._signing_deadline = math.inf
         self.entry_listeners: list[Callable[[Entry], object]] = [self.injector.observe_entry]
         self.action_listeners: list[Callable[[Action], None]] = []
         if keep_history:
@@ -74,11 +94,7 @@ class Simulation:
         self._sequence_numbers = count()
         is_large = len(placement.device_ids) >= MIN_DEFERRING_DEVICE_COUNT
         self._is_large_radio_fleet = is_large and options.profile.radio is not None
-        self._new_indexes = count(len(placement.device_ids))
-        # The current device at each site whose first device was replaced.
-        self._site_devices: dict[int, int] = {}
         self._replaced_nodes: set[int] = set()
-        self._enrollments: dict[int, Enroll] = {}
         nodes = range(len(placement.node_ranges))
         worker_count = min(options.worker_count, len(nodes))
         self._shard = WorkerPool(plan, worker_count) if worker_count > 1 else Shard(plan, nodes)
@@ -100,20 +116,21 @@ class Simulation:
         """Return the host of each running node, for inspection. Needs a `worker_count` of 1."""
         return {node: process.host for node, process in self._get_processes().items()}
 
-    def start_query(self, index: int, query: Query) -> list[QueryResult]:
+    def start_query(self, index: int, query: Query, region: int = 0) -> list[QueryResult]:
         """Query the mesh through the running device `index`. Needs a `worker_count` of 1.
 
         Return a list to which the results of that device's queries are appended.
         """
-        node = int(self.plan.placement.get_nodes([index])[0])
+        node = int(self.operators[region].placement.get_nodes([index])[0])
         self._send_event(self.time, node, StartQuery(index, query))
         return self._get_processes()[node].query_results.setdefault(index, [])
 
-    def get_statuses(self) -> dict[int, DeviceStatus]:
+    def get_statuses(self, region: int = 0) -> dict[int, DeviceStatus]:
         """Return the status of each running device. Needs a `worker_count` of 1."""
         return {
             index: status
-            for host in self.get_hosts().values()
+            for node, host in self.get_hosts().items()
+            if self.plan.node_regions[node] == region
             for index in host.specs
             if (status := host.get_status(index)) is not None
         }
@@ -148,7 +165,7 @@ class Simulation:
         if isinstance(action, SetCuts):
             self._network.set_cuts(action.blocked_pairs, self.time)
         elif isinstance(action, ReplaceDevice):
-            self._replace_device(action.site)
+            self._replace_device(action.site, action.region)
         else:
             self._send_event(self.time, action.node, action)
             if isinstance(action, StartNode | StopNode | SetPaused):
@@ -156,29 +173,30 @@ class Simulation:
         for listener in self.action_listeners:
             listener(action)
 
-    def enroll_device(self, site: int) -> int:
+    def enroll_device(self, site: int, region: int = 0) -> int:
         """Add a device with the node, neighbors and readings of the one at `site`.
 
         Return its index. A site is the mesh position of one of the initial device indexes.
         """
-        placement, devices = self.plan.placement, self._site_devices
-        index, neighbor_sites = next(self._new_indexes), placement.get_neighbors(site)
+        operator = self.operators[region]
+        placement, devices = operator.placement, operator.site_devices
+        index, neighbor_sites = next(operator.new_indexes), placement.get_neighbors(site)
         neighbors = tuple(devices.get(neighbor, neighbor) for neighbor in neighbor_sites)
         # An enrolled device is ranked after all others, as on a real fleet.
         spec = DeviceSpec(index, f"{placement.device_ids[site]}+{index}", neighbors, index)
         nodes = placement.get_nodes([site, *neighbor_sites]).tolist()
-        self._enrollments[index] = Enroll(nodes[0], devices.get(site, site), spec)
+        operator.enrollments[index] = Enroll(nodes[0], devices.get(site, site), spec)
         for node in sorted(set(nodes)):
-            self._send_event(self.time, node, self._enrollments[index])
+            self._send_event(self.time, node, operator.enrollments[index])
         self.device_count += 1
         return index
 
-    def revoke_device(self, index: int, nodes: Sequence[int] = ()) -> None:
+    def revoke_device(self, index: int, nodes: Sequence[int] = (), region: int = 0) -> None:
         """Tell `nodes`, or else all nodes, as an operator would who reaches all sides of a cut."""
-        for node in nodes or range(len(self.plan.placement.node_ranges)):
+        for node in nodes or self.operators[region].nodes:
             self._send_event(self.time, node, Revoke(index))
         self.device_count -= 1
-        self.revoked_devices.add(index)
+        self.operators[region].revoked_devices.add(index)
 
     def switch_incarnation(self, node: int, is_copy: bool = False) -> None:
         """Replace `node`, or on later calls switch between its old and its new process.
@@ -186,19 +204,21 @@ class Simulation:
         No node refuses the old one, as if it were behind relays that lack the signed change.
         With `is_copy`, nothing is signed, and the new process starts on a copy of the old disk.
         """
+        operator = self.operators[self.plan.node_regions[node]]
         if not is_copy and node not in self._replaced_nodes:
             self._replaced_nodes.add(node)
-            name, devices = format_node_name(node), self.plan.placement.node_ranges[node]
+            name, devices = format_node_name(node), operator.placement.node_ranges[node]
             change = CertificateRevocation(0, name, 1, True, devices=encode_indexes(devices))
-            self._signer.sign_change(change)
+            operator.signer.sign_change(change)
         self._send_event(self.time, node, SwitchIncarnation(is_copy))
         self._network.update_node(StartNode(node), self.time)
-        self._send_event(self.time, node, PostChanges(self.signed_changes.copy()))
+        self._send_event(self.time, node, PostChanges(operator.signer.signed_changes.copy()))
 
     def issue_directive(self, node: int, directive: Directive) -> None:
         """Sign `directive`, and post all changes so far to `node`, which ignores them if down."""
-        self._signer.sign_change(PolicyChange(0, directive))
-        self._send_event(self.time, node, PostChanges(self.signed_changes.copy()))
+        signer = self.operators[self.plan.node_regions[node]].signer
+        signer.sign_change(PolicyChange(0, directive))
+        self._send_event(self.time, node, PostChanges(signer.signed_changes.copy()))
 
     def _get_processes(self) -> dict[int, SimulatedProcess]:
         if not isinstance(self._shard, Shard):
@@ -209,15 +229,18 @@ class Simulation:
         """Return False if nothing can happen any more."""
         for action in self.injector.take_actions(self.time):
             self.apply_action(action)
-        if self._signer.deadline <= self.time:
-            self._publish_replacements()
+        if self._signing_deadline <= self.time:
+            for operator in self.operators:
+                if operator.signer.deadline <= self.time:
+                    self._publish_replacements(operator)
+            self._signing_deadline = min(operator.signer.deadline for operator in self.operators)
         self._network.advance(self.time)
         end_time = min(
             end_time,
             self._shard.next_time + self.plan.options.profile.hop_seconds,
             self._network.next_deadline,
             self.injector.next_deadline,
-            self._signer.deadline,
+            self._signing_deadline,
         )
         if end_time == math.inf:
             return False
@@ -236,18 +259,25 @@ class Simulation:
     def _send_event(self, time: float, node: int, event: Event) -> None:
         self._shard.add_event((time, CONTROLLER, next(self._sequence_numbers), node, event))
 
-    def _replace_device(self, site: int) -> None:
-        retired_index = self._site_devices.get(site, site)
-        index = self._site_devices[site] = self.enroll_device(site)
+    def _replace_device(self, site: int, region: int) -> None:
+        operator = self.operators[region]
+        retired_index = operator.site_devices.get(site, site)
+        index = operator.site_devices[site] = self.enroll_device(site, region)
         if self.plan.options.change_batch_seconds is None:
-            self.revoke_device(retired_index)
+            self.revoke_device(retired_index, region=region)
         else:
-            self.revoke_device(retired_index, [self._enrollments[index].node])
-            self._signer.add_replacement(retired_index, self._enrollments[index].spec, self.time)
+            self.revoke_device(retired_index, [operator.enrollments[index].node], region)
+            operator.signer.add_replacement(
+                retired_index, operator.enrollments[index].spec, self.time
+            )
+            self._signing_deadline = min(self._signing_deadline, operator.signer.deadline)
 
-    def _publish_replacements(self) -> None:
-        """Each new device brings the changes, and the operator posts them to node 0."""
-        indexes, changes = self._signer.sign_replacements(), self.signed_changes.copy()
+    def _publish_replacements(self, operator: RegionOperator) -> None:
+        """Each new device brings the changes, and the operator posts them to the first node."""
+        indexes = operator.signer.sign_replacements()
+        changes = operator.signer.signed_changes.copy()
         for index in indexes:
-            self._send_event(self.time, self._enrollments[index].node, PostChanges(changes, index))
-        self._send_event(self.time, 0, PostChanges(changes))
+            self._send_event(
+                self.time, operator.enrollments[index].node, PostChanges(changes, index)
+            )
+        self._send_event(self.time, operator.nodes[0], PostChanges(changes))

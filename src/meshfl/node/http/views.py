@@ -72,6 +72,7 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
     return schema.NodeSummary(
         name=config.name,
         fleet_id=config.settings.fleet_id,
+        region=node.region.name or None,
         epoch=host.newest_epoch.number,
         proposer_ids=[host.specs[index].device_id for index in host.get_proposers()],
         groups=groups,
@@ -157,6 +158,8 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
     is_level_pending = policy.requested_level > epoch.record.level
     return schema.FleetInfo(
         fleet_id=node.config.settings.fleet_id,
+        region=node.region.name or None,
+        region_names=list(filter(None, node.region.names)),
         epoch=epoch.number,
         epoch_hash=epoch.hash.hex(),
         roster_size=len(epoch.roster),
@@ -168,7 +171,8 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         change_conflict=node.describe_change_conflict(),
         changed_settings=dict(policy.settings),
         revoked_voter_count=len(BitMap(node.changes.revoked_devices) & epoch.roster),
-        has_former_clusters=bool(epoch.partition) and has_former_clusters(epoch.partition),
+        has_former_clusters=bool(epoch.partition)
+        and has_former_clusters(epoch.partition, node.region.cluster_prefix),
         refusal=policy.refusal or None,
         protocol_level=epoch.record.level,
         pending_level=policy.requested_level if is_level_pending else None,

@@ -76,7 +76,7 @@ class Transport(ABC):
         self._config, self._credentials = config, credentials
         self._changes, self._listener = changes, listener
         # Nodes of other regions. Their sessions carry only border frames, without any guarantee.
-        self._border_peers: Mapping[str, str] = {}
+        self._border_peers = config.border_peers
         self._level = FIRST_LEVEL
         self._logged_warnings: set[str] = set()
         self._warning_reset_time = time.monotonic()
