@@ -24,6 +24,9 @@ def run_generate(
     tag_samples: Annotated[
         bool, Option("--tag-samples", help="Insert tagged samples for `meshfl audit`.")
     ] = False,
+    weather: Annotated[
+        bool, Option("--weather", help="Write weather.parquet, with forecast errors.")
+    ] = False,
     overwrite: Annotated[bool, Option("--overwrite", help="Replace an existing fleet.")] = False,
 ) -> None:
     """Write a synthetic fleet."""
@@ -39,6 +42,7 @@ def run_generate(
             mean_degree=mean_degree,
             write_readings=write_readings,
             tag_samples=tag_samples,
+            weather=weather,
             overwrite=overwrite,
             report_progress=status.update,
         )

@@ -105,6 +105,13 @@ class Fleet:
             return {}
         return {name: kw for name, kw in zip(self.device_ids, ratings_kw, strict=True) if kw}
 
+    def load_weather_zones(self) -> dict[str, str]:
+        """Return the `weather_zone` of the devices that have one, by identifier."""
+        from meshfl.readings.weather_file import read_device_zones
+
+        zones = read_device_zones(self.path / "devices.csv")
+        return {name: zone for name, zone in zip(self.device_ids, zones, strict=False) if zone}
+
     @contextmanager
     def prefetch_topology(self) -> Iterator[None]:
         """Read the devices and links on a thread. Their next use raises any error again."""
@@ -164,8 +171,8 @@ def create_fleet_directory(path: Path, overwrite: bool) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix=".meshfl-", dir=ancestor) as staging:
         yield Path(staging)
         path.mkdir(parents=True, exist_ok=True)
-        for name in FLEET_FILE_NAMES:
+        for name in (*FLEET_FILE_NAMES, "weather.parquet"):
             if Path(staging, name).exists():
                 shutil.move(Path(staging, name), path / name)
-            else:
+            elif name in FLEET_FILE_NAMES:
                 (path / name).unlink(missing_ok=True)

@@ -10,13 +10,16 @@ from numpy.typing import NDArray
 from meshfl.errors import InputError
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.readings.fleet import Fleet, create_fleet_directory, open_fleet
+from meshfl.readings.fleet_weather import find_weather_file
 from meshfl.readings.series import DEFAULT_STEP_SECONDS
 from meshfl.readings.sources import FileSource, read_metadata, write_metadata
 from meshfl.synthetic import recipe as recipes
 from meshfl.synthetic.recipe import Recipe, RecipeSource, format_device_id
 from meshfl.synthetic.scenarios import SCENARIOS, Scenario, get_scenario
 from meshfl.synthetic.tags import Tag, write_tags
-from meshfl.synthetic.weather import assign_weather_zones
+from meshfl.synthetic.weather import IRRADIANCE_UNIT_W_M2, assign_weather_zones, generate_conditions
+from meshfl.synthetic.weather_forecasts import simulate_forecasts
+from meshfl.weather.issues import HOUR_SECONDS
 
 __all__ = ["SCENARIOS", "format_device_id", "generate_fleet"]
 
@@ -34,15 +37,18 @@ def generate_fleet(
     mean_degree: float = 20,
     write_readings: bool = False,
     tag_samples: bool = False,
+    weather: bool = False,
     overwrite: bool = False,
     report_progress: Callable[[str], None] = lambda _: None,
 ) -> Fleet:
     """Write a fleet to `path`. `days` defaults to the scenario's own length, usually 28.
 
+    With `weather`, it has weather.parquet, and each device a `weather_zone`.
     An earlier generated fleet without reading files is replaced even without `overwrite`.
     """
     from meshfl.readings.files import write_fleet_file
     from meshfl.readings.topology import write_topology
+    from meshfl.readings.weather_file import is_generated_file
     from meshfl.synthetic.geometry import generate_mesh
 
     path, definition = Path(path), get_scenario(scenario)
@@ -52,13 +58,21 @@ def generate_fleet(
     _check_range("--seed", seed, 0, 2**63 - 1)
     _check_range("--mean-degree", mean_degree, 2, 100)
     recipe = Recipe(recipes.RECIPE_FORMAT_VERSION, scenario, seed, days, tag_samples)
+    weather_path = path / "weather.parquet"
+    is_weather_generated = is_generated_file(weather_path)
+    if weather and find_weather_file(path) and not is_weather_generated:
+        raise InputError(f"{path} holds a weather file; remove it, or choose another directory")
     with create_fleet_directory(path, overwrite or _holds_only_recipe(path)) as directory:
         report_progress("Building the mesh")
         random = np.random.default_rng([seed, 0])
         positions, links = generate_mesh(device_count, definition.territory, random, mean_degree)
         report_progress("Writing devices and links")
         device_ids = [format_device_id(number) for number in range(device_count)]
-        write_topology(directory, device_ids, positions, links)
+        columns = {}
+        if weather:
+            zone_names = _write_weather(directory, definition, seed, days)
+            columns["weather_zone"] = zone_names[assign_weather_zones(positions)]
+        write_topology(directory, device_ids, positions, links, columns=columns)
         _write_groups(directory, device_ids, definition, positions, random)
         write_metadata(directory, DEFAULT_STEP_SECONDS, recipes.TIME_ZONE, recipe)
         source = RecipeSource(directory, recipe)
@@ -67,6 +81,8 @@ def generate_fleet(
         if write_readings:
             readings = _iterate_readings(source, device_count, report_progress)
             write_fleet_file(directory / "readings.parquet", readings, recipes.TIME_ZONE, "float32")
+    if is_weather_generated and not weather:
+        weather_path.unlink()
     return open_fleet(path)
 
 
@@ -128,6 +144,26 @@ def _write_groups(
     if scenario.drifts:
         columns["initial_label"] = names[initial]
     write_csv(directory / "labels.csv", columns)
+
+
+def _write_weather(
+    directory: Path, scenario: Scenario, seed: int, days: int
+) -> NDArray[np.object_]:
+    """Write forecasts of the weather that drives the loads. Return the names of the zones."""
+    from meshfl.readings.weather_file import write_weather_file
+
+    temperature, irradiance = (
+        values.reshape(len(values), days * 24, -1).mean(axis=2)
+        for values in generate_conditions(seed, days, scenario.weather_locality)
+    )
+    hours, forecasts = simulate_forecasts(
+        {"temperature_c": temperature, "irradiance_w_m2": irradiance * IRRADIANCE_UNIT_W_M2},
+        np.random.default_rng([seed, 7]),
+    )
+    timestamps = recipes.FIRST_STEP * DEFAULT_STEP_SECONDS + hours * HOUR_SECONDS
+    names = [f"zone-{number}" for number in range(len(temperature))]
+    write_weather_file(directory / "weather.parquet", names, timestamps, forecasts)
+    return np.array(names, object)
 
 
 def _expand_fleet(

@@ -9,6 +9,7 @@ from meshfl.readings.series import DAY_SECONDS, DEFAULT_STEP_SECONDS
 
 DAY_STEPS = DAY_SECONDS // DEFAULT_STEP_SECONDS
 ZONES_PER_AXIS = 4
+IRRADIANCE_UNIT_W_M2 = 750
 
 
 class Weather(NamedTuple):
@@ -26,7 +27,21 @@ def assign_weather_zones(positions: NDArray[np.float64]) -> NDArray[np.int64]:
 
 
 def generate_weather(seed: int, days: int, locality: float) -> Weather:
-    """Return weather that starts in early April. `locality` weights each zone's own part."""
+    temperature, irradiance = generate_conditions(seed, days, locality)
+    return Weather(
+        solar=(-irradiance).astype(np.float32),
+        heating=(np.maximum(16 - temperature, 0) / 10).astype(np.float32),
+        cooling=(np.maximum(temperature - 18, 0) / 10).astype(np.float32),
+    )
+
+
+def generate_conditions(
+    seed: int, days: int, locality: float
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the temperature in °C, and the irradiance in IRRADIANCE_UNIT_W_M2, as [zone, step].
+
+    They start in early April. `locality` weights each zone's own part.
+    """
     random = np.random.default_rng([seed, 1])
     hours = np.arange(days * DAY_STEPS) * 24 / DAY_STEPS
 
@@ -40,8 +55,4 @@ def generate_weather(seed: int, days: int, locality: float) -> Weather:
     temperature = 14 + 9 * season + 5 * np.cos(2 * np.pi * (hours - 15) / 24) + 3.5 * draw_field(48)
     elevation = np.cos(2 * np.pi * (hours - 12.5) / 24) + 0.1 + 0.25 * season
     clearness = np.clip(0.72 + 0.22 * draw_field(24) + 0.1 * draw_field(1), 0.1, 1)
-    return Weather(
-        solar=(-np.maximum(elevation, 0) * clearness).astype(np.float32),
-        heating=(np.maximum(16 - temperature, 0) / 10).astype(np.float32),
-        cooling=(np.maximum(temperature - 18, 0) / 10).astype(np.float32),
-    )
+    return temperature, np.maximum(elevation, 0) * clearness

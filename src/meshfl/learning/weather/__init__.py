@@ -1,0 +1,1 @@
+"""Corrects any model's forecast with the weather, by a regression that stays on the device."""

@@ -1,0 +1,71 @@
+"""A zone's weather as it was known at an origin. No later issue or observation has any effect."""
+
+from bisect import bisect_right
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.weather.issues import (
+    HOUR_SECONDS,
+    MISSING_CODE,
+    VARIABLES,
+    count_hours,
+    get_issue_key,
+    select_retained_issues,
+)
+from meshfl.weather.wire.messages import Issue
+
+Codes = NDArray[np.uint8]
+
+_MINIMUMS = np.array([[variable.minimum] for variable in VARIABLES])
+_RESOLUTIONS = np.array([[variable.resolution] for variable in VARIABLES])
+
+
+class ZoneWeather:
+    """Immutable. Two instances are equal only if they are identical."""
+
+    def __init__(self, issues: Iterable[Issue]) -> None:
+        ordered = sorted(issues, key=get_issue_key)
+        self._forecasts = [issue for issue in ordered if issue.observation_delay is None]
+        self._observations = [issue for issue in ordered if issue.observation_delay is not None]
+        self._issue_times = [issue.issue_time for issue in self._forecasts]
+
+    def find_issue_time(self, origin_time: int, step_seconds: int) -> int | None:
+        """Return the time of the newest forecast, if it covers the step after `origin_time`."""
+        if count := bisect_right(self._issue_times, origin_time):
+            newest = self._forecasts[count - 1]
+            end_time = (newest.first_hour + count_hours(newest)) * HOUR_SECONDS
+            if origin_time + 2 * step_seconds <= end_time:
+                return newest.issue_time
+        return None
+
+    def read_hours(self, origin_time: int, hours: range) -> NDArray[np.float64]:
+        """Return [variable, hour], with NaN for a gap.
+
+        An hour has its newest forecast, which has errors like those of the future hours. Only an
+        hour without any has its observation.
+        """
+        known = self._forecasts[: bisect_right(self._issue_times, origin_time)]
+        forecasts = _overlay_issues(select_retained_issues(known), hours, origin_time)
+        observations = _overlay_issues(self._observations, hours, origin_time)
+        codes = np.where(forecasts == MISSING_CODE, observations, forecasts)
+        return np.where(codes == MISSING_CODE, np.nan, _MINIMUMS + codes * _RESOLUTIONS)
+
+
+def _overlay_issues(issues: Sequence[Issue], hours: range, origin_time: int) -> Codes:
+    """Return [variable, hour]. A later issue replaces the hours for which it has a value."""
+    rows = [bytearray([MISSING_CODE]) * len(hours) for _ in VARIABLES]
+    for issue in issues:
+        end_hour = hours.stop
+        if issue.observation_delay is not None:
+            end_hour = min(end_hour, (origin_time - issue.observation_delay) // HOUR_SECONDS + 1)
+        start = max(hours.start - issue.first_hour, 0)
+        stop, offset = max(end_hour - issue.first_hour, 0), issue.first_hour + start - hours.start
+        for row, codes in zip(rows, issue.codes, strict=True):
+            part = codes[start:stop]
+            if MISSING_CODE in part:
+                pairs = zip(part, row[offset:], strict=False)
+                part = bytes(old if new == MISSING_CODE else new for new, old in pairs)
+            row[offset : offset + len(part)] = part
+    return np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), -1)

@@ -1,0 +1,56 @@
+"""The weather file of a fleet directory. A node parses it in a child process, which is this module.
+
+So a node never loads PyArrow for it, and keeps only the zones of its own devices.
+"""
+
+import subprocess
+import sys
+from collections.abc import Collection
+from pathlib import Path
+
+from msgspec import msgpack
+
+from meshfl.errors import InputError, MeshflError
+from meshfl.weather.wire.messages import Issue
+
+WEATHER_FILE_NAMES = ("weather.parquet", "weather.csv")
+
+
+def find_weather_file(fleet_path: Path) -> Path | None:
+    paths = [fleet_path / name for name in WEATHER_FILE_NAMES if (fleet_path / name).exists()]
+    if len(paths) > 1:
+        raise InputError(f"{fleet_path} has both {' and '.join(WEATHER_FILE_NAMES)}; remove one")
+    return paths[0] if paths else None
+
+
+def read_zones_in_subprocess(path: Path, zones: Collection[str]) -> dict[str, list[Issue]]:
+    child = subprocess.run(
+        [sys.executable, "-P", "-m", __name__, str(path)],
+        input=msgpack.encode(list(zones)),
+        stdout=subprocess.PIPE,
+    )
+    if child.returncode:
+        raise MeshflError(f"the reader of {path} exited with {child.returncode}")
+    reply: dict[str, list[Issue]] | str = msgpack.decode(
+        child.stdout, type=dict[str, list[Issue]] | str
+    )
+    if isinstance(reply, str):
+        raise InputError(reply)
+    return reply
+
+
+def _read_zones(path: Path, zones: Collection[str]) -> dict[str, list[Issue]] | str:
+    """Return the issues by zone, or an error message."""
+    try:
+        from meshfl.readings.weather_file import read_weather_file
+
+        return read_weather_file(path, zones=zones)
+    except ImportError:
+        return f"this bundle has no PyArrow to read {path}; use `meshfl fleet weather`"
+    except (InputError, OSError) as error:
+        return str(error)
+
+
+if __name__ == "__main__":
+    _zones = msgpack.decode(sys.stdin.buffer.read(), type=set[str])
+    sys.stdout.buffer.write(msgpack.encode(_read_zones(Path(sys.argv[1]), _zones)))

@@ -1,0 +1,1 @@
+"""Signed weather issues, their store and their relay through the mesh."""

@@ -1,0 +1,43 @@
+"""What the operator signs. Each payload has its own prefix, so none can stand for another."""
+
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from meshfl.weather.wire.messages import Announcement, Issue, SignedIssue
+
+SignPayload = Callable[[bytes], bytes]
+# Takes a payload and its signature, and raises ProtocolError if they do not match.
+VerifySignature = Callable[[bytes, bytes], None]
+
+
+def sign_issue(issue: Issue, publication: int, sign_payload: SignPayload) -> SignedIssue:
+    return SignedIssue(issue, publication, sign_payload(_encode_issue(issue, publication)))
+
+
+def verify_issue(signed: SignedIssue, verify_signature: VerifySignature) -> None:
+    verify_signature(_encode_issue(signed.issue, signed.publication), signed.signature)
+
+
+def sign_announcement(publication: int, sign_payload: SignPayload) -> Announcement:
+    return Announcement(publication, sign_payload(_encode_announcement(publication)))
+
+
+def verify_announcement(announcement: Announcement, verify_signature: VerifySignature) -> None:
+    verify_signature(_encode_announcement(announcement.publication), announcement.signature)
+
+
+def encode_gateway_grant(publication: int, node_name: str) -> bytes:
+    """Return the payload that makes `node_name` a gateway of `publication`.
+
+    Otherwise, a replayed announcement would let a node without the issues answer for all zones.
+    """
+    return b"meshfl weather gateway v1\n" + msgpack.encode((publication, node_name))
+
+
+def _encode_issue(issue: Issue, publication: int) -> bytes:
+    return b"meshfl weather issue v1\n" + msgpack.encode((publication, issue))
+
+
+def _encode_announcement(publication: int) -> bytes:
+    return b"meshfl weather announcement v1\n" + msgpack.encode(publication)

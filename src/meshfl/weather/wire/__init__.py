@@ -1,0 +1,1 @@
+"""The wire schema of meshfl.weather."""

@@ -1,0 +1,115 @@
+from datetime import UTC, datetime
+
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+
+from meshfl.errors import InputError
+from meshfl.readings.fleet_weather import find_weather_file, read_zones_in_subprocess
+from meshfl.readings.weather_file import read_weather_file
+from meshfl.weather.wire.messages import Issue
+
+MIDNIGHT = int(datetime(2026, 3, 2, tzinfo=UTC).timestamp())
+HOUR = MIDNIGHT // 3600
+TEXT = """\
+weather_zone,issue_time,timestamp,temperature_c,irradiance_w_m2
+north,2026-03-02T00:00Z,2026-03-02T01:00Z,1.5,0
+north,2026-03-02T00:00Z,2026-03-02T02:00Z,-2.5,60
+007,,2026-03-02T00:00Z,10,
+"""
+EXPECTED = {
+    "007": [Issue("007", MIDNIGHT, HOUR, (bytes([150]), b"", b""), 0)],
+    "north": [Issue("north", MIDNIGHT, HOUR + 1, (bytes([133, 125]), bytes([0, 10]), b""))],
+}
+
+
+def read_text(tmp_path, text, *arguments):
+    path = tmp_path / "weather.csv"
+    path.write_text(text, "utf-8")
+    return read_weather_file(path, *arguments)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        TEXT,
+        "\ufeff" + TEXT.replace("\n", "\r\n"),
+        "Forecast export\n\n" + TEXT + ",,,,\n",
+        TEXT.replace(",", ";").replace(".5", ",5"),
+        TEXT.replace("temperature_c", "Temperature (C)").replace("north", " north "),
+        TEXT.replace("T02:00Z", "T03:00+01:00"),
+        TEXT + TEXT.splitlines(keepends=True)[1],
+        "".join(TEXT.splitlines(keepends=True)[index] for index in (0, 3, 2, 1)),
+    ],
+)
+def test_a_file_as_people_save_it_gives_the_same_issues(tmp_path, text):
+    assert read_text(tmp_path, text) == EXPECTED
+
+
+def test_parquet_and_a_subprocess_give_the_same_issues(tmp_path):
+    (tmp_path / "source.csv").write_text(TEXT)
+    table = pyarrow.csv.read_csv(tmp_path / "source.csv")
+    pyarrow.parquet.write_table(table, tmp_path / "weather.parquet")
+    path = find_weather_file(tmp_path)
+    assert read_weather_file(path) == EXPECTED
+    assert read_zones_in_subprocess(path, ["north", "south"]) == {"north": EXPECTED["north"]}
+    (tmp_path / "weather.csv").write_text(TEXT.replace("1.5", "warm"))
+    with pytest.raises(InputError, match="has both"):
+        find_weather_file(tmp_path)
+    with pytest.raises(InputError, match="line 2: temperature_c 'warm' is not a number"):
+        read_zones_in_subprocess(tmp_path / "weather.csv", ["north"])
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("-2.5", "270.65", "line 3: temperature_c '270.65' is not between -65 and 62"),
+        (",60", ",-999", "line 3: irradiance_w_m2 '-999' is not between"),
+        ("T02:00Z", "T02:00", "line 3: timestamp '2026-03-02T02:00' is not an ISO 8601"),
+        ("2026-03-02T02:00Z", "", "line 3: timestamp '' is empty"),
+        ("007", "", "line 4: weather_zone '' is empty"),
+        ("007", "z" * 65, "line 4: .* has over 64 characters"),
+        ("T02:00Z", "T01:00Z", "line 3: .* has other values in an earlier row"),
+        ("issue_time", "issued", "has the column 'issued', but no column 'issue_time'"),
+        ("weather_zone", "zone", "has the column 'zone', but no column 'weather_zone'"),
+        ("temperature_c", "temperature_f", "no column 'temperature_c'"),
+        ("temperature_c,irradiance_w_m2", "a,b", "has none of the columns"),
+        (TEXT[TEXT.index("north") :], "", "has no row with a weather value"),
+    ],
+)
+def test_an_invalid_file_gets_a_message_that_names_the_cause(tmp_path, old, new, message):
+    with pytest.raises(InputError, match=message):
+        read_text(tmp_path, TEXT.replace(old, new))
+
+
+def format_rows(issue_hour, values_by_hour):
+    def format_hour(hour):
+        return datetime.fromtimestamp(MIDNIGHT + hour * 3600, UTC).isoformat()
+
+    issue_time = "" if issue_hour is None else format_hour(issue_hour)
+    return "".join(f"{issue_time},{format_hour(h)},{v}\n" for h, v in values_by_hour.items())
+
+
+def read_rows(tmp_path, rows, *arguments):
+    return read_text(tmp_path, "issue_time,timestamp,wind_speed_m_s\n" + rows, *arguments)[""]
+
+
+def test_fine_rows_are_averaged_and_only_a_forecast_is_interpolated(tmp_path):
+    values = {0: 1, 0.5: 3, 3: 5, 7: 1}
+    observed, forecast = read_rows(tmp_path, format_rows(0, values) + format_rows(None, values))
+    assert forecast.codes[2] == bytes([8, 12, 16, 20, 255, 255, 255, 4])
+    assert observed.codes[2] == bytes([8, 255, 255, 20, 255, 255, 255, 4])
+    assert observed.observation_delay == 1800
+
+
+def test_a_forecast_keeps_60_hours_and_the_past_since_its_predecessor(tmp_path):
+    rows = "".join(format_rows(hour, dict.fromkeys(range(-100, 100), 2)) for hour in (0, 6))
+    first, second = read_rows(tmp_path, rows)
+    assert (first.first_hour - HOUR, len(first.codes[2])) == (-100, 160)
+    assert (second.first_hour - HOUR, len(second.codes[2])) == (0, 66)
+    assert read_rows(tmp_path, rows, {"": MIDNIGHT - 7200})[0].first_hour - HOUR == -2
+
+
+def test_observations_are_divided_into_days(tmp_path):
+    issues = read_rows(tmp_path, format_rows(None, dict.fromkeys(range(-2, 30), 2)))
+    assert [(issue.issue_time - MIDNIGHT) // 3600 for issue in issues] == [-1, 23, 29]
