@@ -90,11 +90,14 @@ def test_projecting_a_gradient_is_the_transpose_of_applying_an_adapter():
     assert project_gradients(gradients) @ coordinates == pytest.approx(expected, rel=1e-3)
 
 
-def test_a_version_for_other_shipped_parameters_is_refused(cluster):
+def test_a_version_for_other_shipped_parameters_keeps_its_linear_stages(cluster):
     _, workload, model = cluster
-    other_model = model.replace(ADAPTER.encode(), b"adapter_00000000")
-    with pytest.raises(ValueError, match="adapter_00000000"):
-        workload.aggregation.decode_model(other_model)
+    adapted = train_network(workload, range(3), model)
+    other_model = adapted.replace(ADAPTER.encode(), b"adapter_00000000")
+    own, other = map(workload.aggregation.decode_model, (adapted, other_model))
+    for name, tensor in own.items():
+        assert tensor.any()
+        np.testing.assert_array_equal(other[name], tensor * (not name.startswith("adapter_")))
 
 
 def test_training_lowers_the_served_error_on_held_out_readings(cluster):

@@ -23,7 +23,8 @@ UPDATE_FORMAT_VERSION = 1
 MODEL_FORMAT_VERSION = 1
 # Files of `linear` from releases 0.2 to 0.4 have this tensor, which the analog network replaces.
 _RESIDUAL_TENSOR = "residual"
-# A custom subclass of the default model has files from those releases, without these tensors.
+# These tensors adapt one release's shipped network, whose digest is in a name. A file with other
+# such tensors, or with none, opens with the initial ones: the shipped network, not yet adapted.
 ADAPTER_PREFIX = "adapter_"
 # Sums of more devices use float32, since 16 bits would round a single device's contribution away.
 MAX_QUANTIZED_WEIGHT = 256
@@ -141,8 +142,10 @@ def decode_model(model: bytes, template: Parameters) -> Parameters:
         raise ValueError(f"model is not a valid safetensors file: {error}") from error
     if _RESIDUAL_TENSOR not in template:
         tensors.pop(_RESIDUAL_TENSOR, None)
-    if not any(name.startswith(ADAPTER_PREFIX) for name in tensors):
-        tensors |= {n: t.copy() for n, t in template.items() if n.startswith(ADAPTER_PREFIX)}
+    initial_adapter = {n: t for n, t in template.items() if n.startswith(ADAPTER_PREFIX)}
+    if initial_adapter and not initial_adapter.keys() <= tensors.keys():
+        tensors = {n: t for n, t in tensors.items() if not n.startswith(ADAPTER_PREFIX)}
+        tensors |= {name: tensor.copy() for name, tensor in initial_adapter.items()}
     if _get_layout(tensors) != _get_layout(template):
         raise ValueError(f"model has tensors {_get_layout(tensors)}, not {_get_layout(template)}")
     if not is_finite(tensors):

@@ -11,7 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats
-from meshfl.learning.calendar import Calendar
+from meshfl.learning.calendar import Calendar, count_slots
+from meshfl.learning.error_codes import remove_error_codes
 from meshfl.learning.window import build_batch_calendar, find_readings
 from meshfl.readings.series import SeriesBatch
 
@@ -27,7 +28,8 @@ _Mask = NDArray[np.bool_]
 
 
 def remove_ended_faults(batch: SeriesBatch, horizon: int) -> None:
-    """Replace the faults in `batch` with NaN, in place."""
+    """Replace the faults and error codes in `batch` with NaN, in place."""
+    remove_error_codes(batch.values, _MIN_REMAINING_DAYS * count_slots(batch.step_seconds))
     ordered = np.sort(np.abs(batch.values))
     lower, upper, is_known = ordered[:, :-2], ordered[:, 1:-1], ordered[:, 2:] >= 0
     is_jump = (upper / _MIN_FAULT_RATIO > lower) & (lower > 0) & is_known

@@ -49,7 +49,7 @@ _STEP_TENSOR = f"{ADAPTER_PREFIX}steps"
 class RefinedLinearModel(LinearModel):
     def __init__(self, settings: FleetSettings) -> None:
         super().__init__(settings)
-        # A release with other shipped files refuses this tensor, instead of misreading it.
+        # A release with other shipped files resets this tensor, instead of misreading it.
         self.adapter_name = f"{ADAPTER_PREFIX}{compute_network_digest()}"
 
     def create_parameters(self) -> Parameters:

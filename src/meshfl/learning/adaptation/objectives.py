@@ -13,6 +13,7 @@ from meshfl.learning.analog.network import MEAN, Stabilizers, apply_network
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
 from meshfl.learning.forecaster import Forecaster
+from meshfl.learning.guard import compute_pinball_losses
 from meshfl.learning.model import flatten_parameters
 from meshfl.learning.window import LoadWindow
 
@@ -25,9 +26,7 @@ CLIP_NORM = 0.4
 BIAS_WEIGHT = 1.5
 VALIDATION_EXAMPLE_COUNT = 2 * CHUNK_SIZE
 
-# For the mean, the median and the two bounds. With this weight, the pinball losses of a normal
-# error add up to its mean absolute value.
-_QUANTILE_LEVELS = np.array([0.5, 0.5, 0.1, 0.9], np.float32)
+# With this weight, the pinball losses of a normal error add up to its mean absolute value.
 _PINBALL_WEIGHT = 0.7
 
 
@@ -88,6 +87,6 @@ def measure_network_losses(
     for inputs, targets, *_ in sampler.iterate_clean_examples(origins):
         forecasts = np.array([apply_network(network, inputs)[0] for network in networks])
         errors = np.nan_to_num(targets[..., None] - forecasts)
-        losses = (errors * (_QUANTILE_LEVELS - (errors < 0))).sum(axis=-1).mean(axis=-1)
+        losses = compute_pinball_losses(errors).mean(axis=-1)
         totals += losses @ (np.abs(inputs.scales) * sampler.draw_secret_weights(len(targets)))
     return totals * np.float32(_PINBALL_WEIGHT / VALIDATION_EXAMPLE_COUNT)

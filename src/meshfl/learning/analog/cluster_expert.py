@@ -10,6 +10,7 @@ from meshfl.learning.arrays import Floats
 
 # The model is scored on this many of the newest steps, at the first lead and at this one.
 MODEL_SCORED_STEPS, MODEL_SCORED_LEAD = 20, 4
+MODEL_FEATURE_COUNT = 4
 
 
 class ModelForecasts(NamedTuple):
@@ -32,7 +33,7 @@ def describe_model(history: History, model: ModelForecasts | None) -> tuple[Floa
     """Return the model's compressed forecasts, and its lead features."""
     if model is None:
         missing = np.full_like(history.newest, np.nan)
-        return missing, [missing] * 4
+        return missing, [missing] * MODEL_FEATURE_COUNT
     loads = np.arcsinh(clip_scaled_loads(model.future / history.scales[:, None]))
     past = np.arcsinh(clip_scaled_loads(model.past / history.scales[:, None, None]))
     errors = history.past_loads[:, None, -MODEL_SCORED_STEPS:] - past

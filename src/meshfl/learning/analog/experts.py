@@ -17,6 +17,8 @@ from meshfl.learning.analog.windows import Indexes
 from meshfl.learning.arrays import Floats
 
 SIMPLE_EXPERT_COUNT = 16
+# The cluster's model, and the expert that stands in for it while there is none.
+MODEL_EXPERT, REGRESSION_EXPERT = 12, 10
 
 
 class Regressions(NamedTuple):

@@ -7,14 +7,17 @@ import numpy as np
 from meshfl.learning.analog.cluster_expert import (
     MODEL_SCORED_LEAD,
     MODEL_SCORED_STEPS,
+    ModelForecasts,
     select_model_forecasts,
 )
-from meshfl.learning.analog.inputs import build_inputs, select_leads
+from meshfl.learning.analog.inputs import Inputs, remove_model, select_leads, stage_inputs
 from meshfl.learning.analog.network import LOWER, apply_network
-from meshfl.learning.analog.windows import Indexes, count_history_columns, cut_windows
+from meshfl.learning.analog.parameters import load_pretrained_parameters
+from meshfl.learning.analog.windows import Indexes, Windows, count_history_columns, cut_windows
 from meshfl.learning.arrays import Floats
 from meshfl.learning.calendar import count_slots
 from meshfl.learning.codec import Parameters
+from meshfl.learning.stages import Stages, run_stages
 from meshfl.learning.window import MIN_SCALE_KW, slice_batch
 from meshfl.readings.series import SeriesBatch
 
@@ -43,29 +46,65 @@ def forecast_loads(
     `model_forecasts` is [row, horizon, MODEL_ORIGIN_COUNT]: the forecasts of the cluster's model in
     kW from the steps up to the origin, or NaN.
     """
+    return run_stages(stage_loads(parameters, batch, horizon, model_forecasts, origins))[0]
+
+
+def stage_loads(
+    parameters: Parameters,
+    batch: SeriesBatch,
+    horizon: int,
+    model_forecasts: Floats | None = None,
+    origins: Indexes | None = None,
+    leads: Indexes | None = None,
+    private_leads: Indexes | None = None,
+) -> Stages[tuple[Floats, Floats]]:
+    """Return the result of forecast_loads at `leads`, which are indexes into the horizon.
+
+    The second result is that of the shipped parameters without `model_forecasts`. It shares the
+    inputs of the first, and `private_leads` are indexes into `leads`; by default there are none.
+    """
     row_count, step_count = batch.values.shape
     origins = np.full(row_count, step_count - 1) if origins is None else origins
-    forecasts = np.empty((4, row_count, horizon), np.float32)
-    chunk_size = min(_MAX_CHUNK_ROWS, max(_MAX_CHUNK_LEADS // horizon, 1))
-    for first_row in range(0, row_count, chunk_size):
-        rows = slice(first_row, first_row + chunk_size)
-        start = max(int(origins[rows].min()) + 1 - count_history_steps(batch.step_seconds), 0)
-        chunk = slice_batch(batch, rows, start, int(origins[rows].max()) + 1)
-        columns = origins[rows] - start
+    leads = np.arange(horizon) if leads is None else leads
+    forecasts = np.empty((4, row_count, len(leads)), np.float32)
+    private_forecasts = forecasts[..., [] if private_leads is None else private_leads]
+    max_chunk_size = min(_MAX_CHUNK_ROWS, max(_MAX_CHUNK_LEADS // len(leads), 1))
+    for rows in np.array_split(np.arange(row_count), -(-row_count // max_chunk_size)):
+        windows = _cut_past_windows(batch, rows, origins[rows], horizon)
+        model = None
+        if model_forecasts is not None:
+            future, past = select_model_forecasts(model_forecasts[rows])
+            model = ModelForecasts(future.take(leads, 1), past)
+        inputs = yield from stage_inputs(windows, windows.lead_offsets.take(leads, 1), model)
+        yield
+        forecasts[:, rows] = _compute_loads(parameters, inputs)
+        if private_leads is not None:
+            inputs = remove_model(select_leads(inputs, private_leads))
+            private_forecasts[:, rows] = _compute_loads(load_pretrained_parameters(), inputs)
+        yield
+    return forecasts, private_forecasts
+
+
+def _cut_past_windows(batch: SeriesBatch, rows: Indexes, origins: Indexes, horizon: int) -> Windows:
+    """`rows` are consecutive."""
+    start = max(int(origins.min()) + 1 - count_history_steps(batch.step_seconds), 0)
+    chunk = slice_batch(batch, slice(rows[0], rows[-1] + 1), start, int(origins.max()) + 1)
+    columns = origins - start
+    if columns.min() < columns.max():
         # When clocks move back, a later step would replace an earlier one in the window.
         is_past = np.arange(chunk.values.shape[1]) <= columns[:, None]
         chunk = replace(chunk, values=np.where(is_past, chunk.values, np.float32(np.nan)))
-        windows = cut_windows(chunk, np.arange(len(columns)), columns, horizon)
-        model = None if model_forecasts is None else select_model_forecasts(model_forecasts[rows])
-        inputs = build_inputs(windows, windows.lead_offsets, model)
-        # Readings that are all 0 or missing have no scale.
-        scales = np.where(np.abs(inputs.scales) > MIN_SCALE_KW, inputs.scales, 0)
-        blocks = [
-            apply_network(parameters, select_leads(inputs, slice(start, start + _BLOCK_LEADS)))[0]
-            for start in range(0, horizon, _BLOCK_LEADS)
-        ]
-        loads = np.concatenate(blocks, 1) * scales[:, None, None]
-        # A negative scale swaps the quantiles.
-        loads[..., LOWER:].sort()
-        forecasts[:, rows] = np.moveaxis(loads, -1, 0)
-    return forecasts
+    return cut_windows(chunk, np.arange(len(rows)), columns, horizon)
+
+
+def _compute_loads(parameters: Parameters, inputs: Inputs) -> Floats:
+    blocks = [
+        apply_network(parameters, select_leads(inputs, slice(start, start + _BLOCK_LEADS)))[0]
+        for start in range(0, inputs.forms.shape[1], _BLOCK_LEADS)
+    ]
+    # Readings that are all 0 or missing have no scale.
+    scales = np.where(np.abs(inputs.scales) > MIN_SCALE_KW, inputs.scales, 0)
+    loads = np.concatenate(blocks, 1) * scales[:, None, None]
+    # A negative scale swaps the quantiles.
+    loads[..., LOWER:].sort()
+    return np.moveaxis(loads, -1, 0)

@@ -4,10 +4,21 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshfl.learning.analog.analogs import select_analogs
-from meshfl.learning.analog.cluster_expert import ModelForecasts, describe_model
-from meshfl.learning.analog.experts import fit_regressions, list_simple_experts, summarize_same_days
-from meshfl.learning.analog.history import compress_history
+from meshfl.learning.analog.analogs import Analogs, select_analogs
+from meshfl.learning.analog.cluster_expert import (
+    MODEL_FEATURE_COUNT,
+    ModelForecasts,
+    describe_model,
+)
+from meshfl.learning.analog.experts import (
+    MODEL_EXPERT,
+    REGRESSION_EXPERT,
+    Regressions,
+    fit_regressions,
+    list_simple_experts,
+    summarize_same_days,
+)
+from meshfl.learning.analog.history import History, compress_history
 from meshfl.learning.analog.lead_features import (
     describe_calendar,
     describe_experts,
@@ -17,6 +28,7 @@ from meshfl.learning.analog.pairs import build_forms, describe_pairs, select_pai
 from meshfl.learning.analog.reductions import split_columns, stack_features
 from meshfl.learning.analog.windows import Indexes, Windows
 from meshfl.learning.arrays import Floats
+from meshfl.learning.stages import Stages, run_stages
 
 LEAD_FEATURE_COUNT = 63
 
@@ -40,18 +52,49 @@ class Inputs(NamedTuple):
     scales: Floats
 
 
-def select_leads(inputs: Inputs, leads: slice) -> Inputs:
-    names = "pair_features", "forms", "simple_experts", "lead_features"
-    return inputs._replace(**{name: getattr(inputs, name)[:, leads] for name in names})
+def select_leads(inputs: Inputs, leads: slice | Indexes) -> Inputs:
+    """Indexes give copies, whose memory layout does not depend on the number of rows."""
+    selected = {}
+    for name in "pair_features", "forms", "simple_experts", "lead_features":
+        values = getattr(inputs, name)
+        selected[name] = values[:, leads] if isinstance(leads, slice) else values.take(leads, 1)
+    return inputs._replace(**selected)
 
 
-@np.errstate(invalid="ignore", divide="ignore", over="ignore")
+def remove_model(inputs: Inputs) -> Inputs:
+    """Return what build_inputs gives without a cluster's model."""
+    experts, features = inputs.simple_experts.copy(), inputs.lead_features.copy()
+    experts[..., MODEL_EXPERT] = experts[..., REGRESSION_EXPERT]
+    features[..., -MODEL_FEATURE_COUNT:] = 0
+    return inputs._replace(simple_experts=experts, lead_features=features)
+
+
 def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None = None) -> Inputs:
     """`leads` is [row, lead], in columns after the origin."""
-    history = compress_history(windows)
-    analogs = select_analogs(history)
+    return run_stages(stage_inputs(windows, leads, model))
+
+
+def stage_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None) -> Stages[Inputs]:
+    # The error state must not outlast a stage, since other code runs between two stages.
+    with np.errstate(all="ignore"):
+        history = compress_history(windows)
+        regressions = fit_regressions(history, leads)
+    yield
+    with np.errstate(all="ignore"):
+        analogs = select_analogs(history)
+    yield
+    with np.errstate(all="ignore"):
+        return _assemble_inputs(history, regressions, analogs, leads, model)
+
+
+def _assemble_inputs(
+    history: History,
+    regressions: Regressions,
+    analogs: Analogs,
+    leads: Indexes,
+    model: ModelForecasts | None,
+) -> Inputs:
     pairs = select_pairs(history, analogs, leads)
-    regressions = fit_regressions(history, leads)
     same_type_loads = np.where(pairs.is_same_type, pairs.loads, np.nan)
     same_days = summarize_same_days(same_type_loads, regressions.profile)
     model_loads, model_features = describe_model(history, model)
@@ -62,7 +105,7 @@ def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None 
         history, analogs, pairs, same_days, regressions.anomaly_forecasts
     )
     lead_features = [
-        *describe_calendar(windows, leads),
+        *describe_calendar(history.windows, leads),
         *describe_newest_loads(history, regressions.quantiles),
         *describe_experts(history, leads, regressions, same_days),
         *split_columns(analogs.best_errors),
