@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats, count_steps
 from meshfl.learning.calendar import count_slots
+from meshfl.learning.error_codes import remove_error_codes
 from meshfl.learning.forecaster import LoadDistribution, compute_load_limits
 from meshfl.learning.rounding import MAX_COARSE_RATIO, round_coarsely, round_readings
 
@@ -55,6 +56,7 @@ def estimate_peaks(
     The other arguments are those of forecaster.forecast_loads, whose rounding and bound apply.
     """
     readings = round_readings(values)
+    remove_error_codes(readings)
     readings = round_coarsely(readings) if is_new else readings
     levels = _estimate_correlation_levels(readings, count_slots(step_seconds))
     if is_repeat is not None:
