@@ -51,7 +51,7 @@ def find_disagreements(loads: Floats, private_loads: Floats, batch: SeriesBatch)
     distances = sum(np.abs(loads - private_loads).sum(2)) / len(loads)
     (rows,) = (distances > _MIN_DISAGREEMENT * widths).nonzero()
     reading_counts = count_steps(np.isfinite(batch.values[rows]))
-    return rows.compress(reading_counts >= MIN_HISTORY_DAYS * count_slots(batch.step_seconds))
+    return np.asarray(rows[reading_counts >= MIN_HISTORY_DAYS * count_slots(batch.step_seconds)])
 
 
 def is_cluster_worse(
