@@ -1,10 +1,10 @@
 """Provisioning plan from a topology: indexes, each node's area, election ranks and uplinks."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, repeat
 from typing import Any, Protocol
 
 import numpy as np
@@ -61,6 +61,8 @@ class Placement:
     uplinks: Integers
     # Likewise; see plan_cluster_uplinks. The rows are empty in a fleet without cluster trees.
     cluster_uplinks: Integers
+    # By device identifier.
+    weather_zones: Mapping[str, str] = field(default_factory=dict)
 
     def get_neighbors(self, index: int) -> tuple[int, ...]:
         return tuple(self._get_link_targets(range(index, index + 1)).tolist())
@@ -76,7 +78,8 @@ class Placement:
         neighbors = [targets[start:stop] for start, stop in bounds]
         uplinks = [tuple(row[:count]) for row, count in zip(rows.tolist(), counts, strict=True)]
         device_ids = self.device_ids[indexes.start : indexes.stop]
-        return list(map(DeviceSpec, indexes, device_ids, neighbors, ranks, uplinks, hints))
+        zones = map(self.weather_zones.get, device_ids, repeat(""))
+        return list(map(DeviceSpec, indexes, device_ids, neighbors, ranks, uplinks, hints, zones))
 
     def get_nodes(self, indexes: Integers | Sequence[int]) -> Integers:
         """Return the node that hosts each of `indexes`."""
@@ -103,6 +106,7 @@ def plan_placement(
     has_cluster_trees: bool = False,
     has_stream_links: bool = False,
     link_survey: LinkSurvey = NO_SURVEY,
+    weather_zones: Mapping[str, str] | None = None,
     on_node_ranges: RangeListener | None = None,
 ) -> Placement:
     """Divide the mesh into one compact area of equal size per entry of `failure_domains`.
@@ -160,6 +164,7 @@ def plan_placement(
         neighbor_indexes=mesh_graph.indices,
         uplinks=uplinks,
         cluster_uplinks=cluster_uplinks,
+        weather_zones=weather_zones or {},
     )
 
 

@@ -62,6 +62,8 @@ class FleetTopology(SurveyedTopology, Protocol):
 
     def load_ratings(self) -> Mapping[str, float]: ...
 
+    def load_weather_zones(self) -> Mapping[str, str]: ...
+
 
 def provision_fleet(
     fleet: FleetTopology,
@@ -96,6 +98,7 @@ def provision_fleet(
         domains,
         has_cluster_trees=settings.has_cluster_trees,
         has_stream_links=transport == TransportName.STREAM,
+        weather_zones=fleet.load_weather_zones(),
         on_nodes=on_nodes,
     )
     with _create_state_atomically(state_directory):

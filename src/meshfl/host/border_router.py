@@ -42,6 +42,8 @@ class _BorderPackets(PacketExchange):
     def _deliver(self, target: int, source: int, item: bytes | LinkEvent) -> None:
         """A region of a later protocol level may send unknown messages, so the link stays up."""
         if isinstance(item, LinkEvent):
+            if item in (LinkEvent.UP, LinkEvent.DOWN):
+                self._router.inbox.append((source, target, None))  # type: ignore[arg-type]
             return
         try:
             message: Any = decode_border_message(item)
@@ -62,7 +64,8 @@ class BorderRouter:
         add_wire_bytes: Callable[[int, int], None],
         capture: Callable[[int, int, bytes], None] | None,
     ) -> None:
-        # The address of the source, the index of the target, and a BorderMessage.
+        # The address of the source, the index of the target, and a BorderMessage. None stands
+        # for a link that has gone down or come up.
         self.inbox: deque[tuple[int, int, Any]] = deque()
         # A device probes a link that was never heard only while it has messages for it.
         options = replace(options, link=replace(options.link, probes_unheard_neighbors=False))
@@ -110,7 +113,7 @@ class BorderRouter:
         if target in self._running_devices and address in self.links.get(target, ()):
             self.packets.receive_packet(address, target, packet, now)
 
-    def take_messages(self) -> list[tuple[BorderLink, BorderMessage]]:
+    def take_messages(self) -> list[tuple[BorderLink, BorderMessage | None]]:
         messages = [
             (link, message)
             for address, index, message in self.inbox

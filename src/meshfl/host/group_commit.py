@@ -104,10 +104,12 @@ class GroupCommit:
         # A probe is a batch without states. A blank or sealed disk gets none.
         return self.health.get_probe_time() if self._durable and not self._is_sealing else math.inf
 
-    def take_batch(self, now: float) -> WriteBatch | None:
+    def take_batch(self, now: float, *, has_other_rows: bool = False) -> WriteBatch | None:
+        """With `has_other_rows`, the caller has rows of its own to add to the batch."""
         is_waiting = self.retry_time is not None and now < self.retry_time
         has_new_index = self.archive.has_unwritten_index() and self._durable
-        has_rows = self._queued or self.unwritten_seal or has_new_index
+        has_other_rows = has_other_rows and bool(self._durable) and not self._is_sealing
+        has_rows = self._queued or self.unwritten_seal or has_new_index or has_other_rows
         is_due = has_rows or now >= self.get_write_time()
         if not is_due or self._in_flight is not None or is_waiting:
             return None

@@ -31,7 +31,7 @@ from meshfl.node.config import (
     read_provisioning,
     read_provisioning_header,
 )
-from meshfl.node.credentials import Credentials
+from meshfl.node.credentials import Credentials, verify_authority_signature
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
@@ -373,6 +373,9 @@ class Node:
             incarnations=self.changes.incarnations,
             load_workload=self.forecasting.replace_workload if self.forecasting else None,
             run_trial=run_trial if self.forecasting else None,
+            verify_weather=lambda *signed: verify_authority_signature(
+                self.credentials.authority_pem.encode(), *signed
+            ),
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,
         )

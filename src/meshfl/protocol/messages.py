@@ -4,7 +4,7 @@ The only fields derived from readings are signatures with their aggregates, mode
 their validation losses, and models. Messages are immutable, so devices of one process share them.
 
 Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages, 60 to 79 here,
-80 to 99 in cluster_trees, and 100 and up in inspection.
+80 to 99 in cluster_trees, 100 to 109 in inspection, and 130 to 139 in weather.
 """
 
 from meshfl.archive.wire.messages import ArchiveMessage
@@ -15,6 +15,7 @@ from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import RoundMessage
 from meshfl.protocol.seal_messages import SealMessage
 from meshfl.protocol.wire import WireStruct
+from meshfl.weather.wire.messages import WeatherMessage
 
 
 class LinkUp(WireStruct, frozen=True, tag=17):
@@ -40,6 +41,7 @@ Message = (
     | ClusterMessage
     | ArchiveMessage
     | InspectionMessage
+    | WeatherMessage
     | SealMessage
     | ForkNotice
     | LinkUp

@@ -69,6 +69,8 @@ class DeviceSpec(Struct, frozen=True, array_like=True):
     # The same for each of CLUSTER_TREE_COUNT trees: little-endian 32-bit indexes, or -1. Empty
     # unless the device was provisioned with a fleet that has cluster trees.
     cluster_uplinks: bytes = b""
+    # Selects the device's rows of the weather. The empty zone is that of a file without zones.
+    weather_zone: str = ""
 
     def list_cluster_uplinks(self, cluster_index: int) -> tuple[int, ...] | None:
         if not self.cluster_uplinks:

@@ -16,7 +16,7 @@ from random import Random
 
 import numpy as np
 
-from meshfl.admin.placement import Coordinates, Integers
+from meshfl.admin.placement import Coordinates, Integers, plan_placement
 from meshfl.admin.region_division import divide_mesh
 from meshfl.learning.signature import compute_signatures
 from meshfl.protocol.records import Epoch
@@ -33,6 +33,7 @@ from meshfl.simulator.plan import (
 from meshfl.synthetic.generator import generate_fleet
 from meshfl.synthetic.geometry import generate_mesh
 from meshfl.synthetic.scenarios import Territory
+from meshfl.synthetic.weather import assign_weather_zones
 
 POOL_DEVICE_COUNT = 1000
 UPDATE_BYTES = 8
@@ -59,6 +60,8 @@ class LightFleet:
     # This share of the devices has no signature until a random epoch.
     late_signature_share: float = 0.0
     region_size: int | None = None
+    # The territory has the square of this many weather zones, named "0", "1" and so on.
+    zones_per_axis: int = 0
 
 
 @dataclass(frozen=True)
@@ -87,7 +90,12 @@ def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None
         return partial(LightWorkload, fleet, compute_signature_pool(), seed)
 
     division = divide_mesh(mesh, fleet.region_size)
-    return plan_simulation(division, domains, settings, create_factory, options)
+    zones = {}
+    if fleet.zones_per_axis:
+        numbers = assign_weather_zones(positions, fleet.zones_per_axis).tolist()
+        zones = dict(zip(mesh.device_ids, map(str, numbers), strict=True))
+    place_mesh = partial(plan_placement, weather_zones=zones)
+    return plan_simulation(division, domains, settings, create_factory, options, place_mesh)
 
 
 @cache

@@ -20,10 +20,12 @@ class Weather(NamedTuple):
     cooling: NDArray[np.float32]
 
 
-def assign_weather_zones(positions: NDArray[np.float64]) -> NDArray[np.int64]:
+def assign_weather_zones(
+    positions: NDArray[np.float64], zones_per_axis: int = ZONES_PER_AXIS
+) -> NDArray[np.int64]:
     relative = (positions - positions.min(axis=0)) / (np.ptp(positions, axis=0) + 1)
-    cells: NDArray[np.int64] = (relative * ZONES_PER_AXIS).astype(np.int64)
-    return cells[:, 0] * ZONES_PER_AXIS + cells[:, 1]
+    cells: NDArray[np.int64] = (relative * zones_per_axis).astype(np.int64)
+    return cells[:, 0] * zones_per_axis + cells[:, 1]
 
 
 def generate_weather(seed: int, days: int, locality: float) -> Weather:

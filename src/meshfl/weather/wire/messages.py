@@ -69,3 +69,9 @@ class WeatherReply(WireStruct, frozen=True, tag=132):
 
 
 WeatherMessage = WeatherNotice | WeatherRequest | WeatherReply
+
+
+class BorderWeather(WireStruct, frozen=True, tag=133):
+    """Carries a message over a border link."""
+
+    message: WeatherMessage

@@ -1,0 +1,277 @@
+"""Brings each device the weather of its own zone. Only a short notice reaches every device.
+
+1. A device passes the newest announcement to its parent, its children and its border links.
+2. A device whose zone is behind that publication sends a request toward a gateway: across a border
+   to a nearer region, or to a child that has a route, or else to its parent.
+3. The first device that has newer issues replies. Each relay merges the requests for one zone.
+
+Routes are the tree's own links, so they are repaired with it. A link carries one notice per change
+of its content, and at most one reply per request. A device has at most MAX_ZONE_COUNT requests of
+each neighbor pending, and repeats its own only for a new publication or a new next hop.
+"""
+
+import math
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from meshfl.protocol.borders import BorderLink
+from meshfl.protocol.effects import Port
+from meshfl.protocol.tree_view import TreeView
+from meshfl.protocol.wire import NO_DEVICE
+from meshfl.weather.store import MAX_ZONE_COUNT, WeatherStore
+from meshfl.weather.wire.messages import (
+    UNKNOWN_DISTANCE,
+    Announcement,
+    BorderWeather,
+    WeatherMessage,
+    WeatherNotice,
+    WeatherReply,
+    WeatherRequest,
+)
+
+# Replies on field links are paced, so that the history of many zones does not delay a wave. The
+# rate is a tenth of 150 kbit/s, and a third of 50 kbit/s.
+REPLY_BYTES_PER_SECOND = 2000
+BURST_BYTES = 24_000
+# No wave notices the loss of a border link, so a device that waits on one tests it. The delay
+# doubles up to the maximum.
+STREAM_PROBE_SECONDS, FIELD_PROBE_SECONDS, MAX_PROBE_SECONDS = 2.0, 60.0, 3600.0
+
+Neighbor = int | BorderLink
+
+
+class WeatherRelay:
+    __slots__ = (
+        "_announcement",
+        "_distance",
+        "_idle_time",
+        "_is_probe_scheduled",
+        "_is_reply_scheduled",
+        "_next_hop",
+        "_own_zones",
+        "_port",
+        "_ready_zones",
+        "_received_notices",
+        "_requests",
+        "_sent_notices",
+        "_sent_publications",
+        "_store",
+        "_tree",
+    )
+
+    def __init__(self, port: Port, tree: TreeView, store: WeatherStore, zone: str) -> None:
+        self._port, self._tree = port, tree
+        self._store, self._own_zones = store, (zone,)
+        self._announcement: Announcement | None = None
+        self._distance = UNKNOWN_DISTANCE
+        self._next_hop: Neighbor = NO_DEVICE
+        # By neighbor, since the link came up and for the present publication.
+        self._sent_notices: dict[Neighbor, WeatherNotice] = {}
+        self._received_notices: dict[Neighbor, WeatherNotice] = {}
+        # By zone and neighbor, the unanswered request.
+        self._requests: dict[str, dict[Neighbor, WeatherRequest]] = {}
+        # By zone, the `known_publication` of the unanswered request to `_next_hop`.
+        self._sent_publications: dict[str, int] = {}
+        # An ordered set of the zones with a request that the store can answer.
+        self._ready_zones: dict[str, None] = {}
+        # When the replies so far will have left at REPLY_BYTES_PER_SECOND.
+        self._idle_time = -math.inf
+        self._is_reply_scheduled = self._is_probe_scheduled = False
+
+    def adopt_stored_announcement(self) -> None:
+        """Call this at the device's start, and when the operator has completed a publication."""
+        if announcement := self._store.announcement:
+            self._adopt_announcement(announcement, UNKNOWN_DISTANCE)
+            self.update_routes()
+
+    def handle_message(self, source: Neighbor, message: WeatherMessage) -> None:
+        if isinstance(message, WeatherNotice):
+            self._handle_notice(source, message)
+        elif isinstance(message, WeatherRequest):
+            if len(self._requests) < MAX_ZONE_COUNT or message.zone in self._requests:
+                self._requests.setdefault(message.zone, {})[source] = message
+                self._advance_zone(message.zone)
+        else:
+            self._handle_reply(message)
+        self._send_replies()
+
+    def handle_contact(self, neighbor: int) -> None:
+        """Call this after any other message of a neighbor, which may have become a child."""
+        is_new = neighbor not in self._sent_notices and neighbor not in self._received_notices
+        if is_new and neighbor in self._tree.children:
+            self.update_routes()
+
+    def reset_link(self, neighbor: Neighbor) -> None:
+        """Call this when a link has gone down, and when a border link has come up."""
+        self._sent_notices.pop(neighbor, None)
+        self._received_notices.pop(neighbor, None)
+        for zone in list(self._requests):
+            self._remove_request(zone, neighbor)
+        if neighbor == self._next_hop:
+            self._next_hop = NO_DEVICE
+        self.update_routes()
+
+    def update_routes(self) -> None:
+        """Call this when the parent changes."""
+        if (announcement := self._announcement) is None:
+            return
+        is_gateway = self._store.gateway_publication >= announcement.publication
+        if is_gateway:
+            self._adopt_announcement(announcement, 0)
+        parent, children, borders = self._tree.parent, self._tree.children, self._select_borders()
+        route = NO_DEVICE if is_gateway else self._find_route()
+        has_route = is_gateway or route != NO_DEVICE
+        former_parents = [key for key, notice in self._sent_notices.items() if notice.has_route]
+        neighbors = parent, *children, *borders, *self._received_notices, *former_parents
+        for neighbor in dict.fromkeys(neighbors):
+            if neighbor != NO_DEVICE:
+                notice = WeatherNotice(
+                    announcement, self._distance, has_route and neighbor == parent
+                )
+                self._send_notice(neighbor, notice)
+        if (next_hop := route if has_route else parent) != self._next_hop:
+            self._next_hop = next_hop
+            self._sent_publications.clear()
+        for zone in (*self._own_zones, *self._requests):
+            self._advance_zone(zone)
+        self._send_replies()
+
+    def _handle_notice(self, source: Neighbor, notice: WeatherNotice) -> None:
+        self._store.add_announcement(notice.announcement)
+        distance = min(notice.distance + isinstance(source, BorderLink), UNKNOWN_DISTANCE)
+        self._adopt_announcement(notice.announcement, distance)
+        self._received_notices[source] = notice
+        self.update_routes()
+
+    def _adopt_announcement(self, announcement: Announcement, distance: int) -> None:
+        """The distance only falls within a publication, so routes across borders have no cycle."""
+        known_publication = self._announcement.publication if self._announcement else -1
+        if announcement.publication > known_publication:
+            self._announcement, self._distance = announcement, distance
+            self._sent_notices, self._received_notices, self._sent_publications = {}, {}, {}
+        elif announcement.publication == known_publication:
+            self._distance = min(self._distance, distance)
+
+    def _select_borders(self) -> list[BorderLink]:
+        """Return one link to each neighboring region, since a link's first use is a handshake.
+
+        A notice on a link that is down is lost, but has the link probed.
+        """
+        states, selected = self._port.get_border_links(), {}
+        for link in sorted(states, key=lambda key: (states[key], key in self._received_notices)):
+            selected[link.region] = link
+        return list(selected.values())
+
+    def _find_route(self) -> Neighbor:
+        """Return a border to a nearer region or a child with a route, preferably the next hop."""
+        routes = [
+            neighbor
+            for neighbor, notice in self._received_notices.items()
+            if self._is_current(notice)
+            and (
+                notice.distance < self._distance
+                if isinstance(neighbor, BorderLink)
+                else notice.has_route and notice.distance == self._distance
+            )
+        ]
+        return self._next_hop if self._next_hop in routes else next(iter(routes), NO_DEVICE)
+
+    def _is_current(self, notice: WeatherNotice) -> bool:
+        announcement = self._announcement
+        return (
+            announcement is not None and notice.announcement.publication == announcement.publication
+        )
+
+    def _send_notice(self, neighbor: Neighbor, notice: WeatherNotice) -> None:
+        """Omit a notice that tells `neighbor` only what it has told this device."""
+        sent, received = self._sent_notices.get(neighbor), self._received_notices.get(neighbor)
+        is_known = (
+            received is not None
+            and self._is_current(received)
+            and received.distance <= notice.distance
+            and notice.has_route == (sent is not None and sent.has_route)
+        )
+        if notice != sent and not is_known:
+            self._sent_notices[neighbor] = notice
+            self._send_message(neighbor, notice)
+
+    def _handle_reply(self, reply: WeatherReply) -> None:
+        if self._announcement is None:
+            return
+        # `publication` is not signed. A false one must not hide the publications that follow.
+        publication = min(reply.publication, self._announcement.publication)
+        self._store.add_reply(replace(reply, publication=publication), self._own_zones)
+        if reply.known_publication <= self._sent_publications.get(reply.zone, -1):
+            del self._sent_publications[reply.zone]
+        self._advance_zone(reply.zone)
+
+    def _advance_zone(self, zone: str) -> None:
+        """Queue the requests that the store can answer, and forward one that covers the others."""
+        store, known_publications = self._store, []
+        for request in self._requests.get(zone, {}).values():
+            if store.can_answer(request):
+                self._ready_zones[zone] = None
+            else:
+                known_publications.append(request.known_publication)
+        if zone in self._own_zones:
+            known_publications.append(store.get_publication(zone))
+        if known_publications and self._announcement and self._next_hop != NO_DEVICE:
+            known_publication = min(known_publications)
+            if known_publication < self._sent_publications.get(
+                zone, self._announcement.publication
+            ):
+                self._sent_publications[zone] = known_publication
+                self._send_message(self._next_hop, WeatherRequest(zone, known_publication))
+                is_field = self._port.has_field_links
+                self._schedule_probe(FIELD_PROBE_SECONDS if is_field else STREAM_PROBE_SECONDS)
+
+    def _schedule_probe(self, delay_seconds: float) -> None:
+        if isinstance(self._next_hop, BorderLink) and not self._is_probe_scheduled:
+            self._is_probe_scheduled = True
+            self._port.call_later(delay_seconds, lambda: self._probe_border(delay_seconds))
+
+    def _probe_border(self, delay_seconds: float) -> None:
+        self._is_probe_scheduled = False
+        if self._sent_publications and self._announcement and type(self._next_hop) is BorderLink:
+            notice = WeatherNotice(self._announcement, self._distance, False)
+            self._send_message(self._next_hop, notice)
+            self._schedule_probe(min(2 * delay_seconds, MAX_PROBE_SECONDS))
+
+    def _send_replies(self) -> None:
+        now = self._port.get_time()
+        while self._ready_zones and not self._is_reply_scheduled:
+            if (delay_seconds := self._idle_time - now - BURST_BYTES / REPLY_BYTES_PER_SECOND) > 0:
+                self._is_reply_scheduled = True
+                self._port.call_later(delay_seconds + 0.001, self._resume_replies)
+                return
+            zone = next(iter(self._ready_zones))
+            del self._ready_zones[zone]
+            for neighbor, request in self._requests.get(zone, {}).items():
+                if self._store.can_answer(request):
+                    self._send_reply(neighbor, self._store.build_reply(request), now)
+                    break
+            # The cache may have evicted the zone, or further neighbors may wait for it.
+            self._advance_zone(zone)
+
+    def _resume_replies(self) -> None:
+        self._is_reply_scheduled = False
+        self._send_replies()
+
+    def _send_reply(self, neighbor: Neighbor, reply: WeatherReply, now: float) -> None:
+        self._remove_request(reply.zone, neighbor)
+        self._send_message(neighbor, reply)
+        if self._port.has_field_links:
+            send_seconds = len(msgpack.encode(reply)) / REPLY_BYTES_PER_SECOND
+            self._idle_time = max(self._idle_time, now) + send_seconds
+
+    def _send_message(self, neighbor: Neighbor, message: WeatherMessage) -> None:
+        if isinstance(neighbor, BorderLink):
+            self._port.send_border_message(neighbor, BorderWeather(message))
+        else:
+            self._port.send(neighbor, message)
+
+    def _remove_request(self, zone: str, neighbor: Neighbor) -> None:
+        self._requests[zone].pop(neighbor, None)
+        if not self._requests[zone]:
+            del self._requests[zone]
