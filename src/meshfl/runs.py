@@ -306,6 +306,7 @@ class RunRequest:
         from meshfl.report.output_checks import check_held_out_range, check_outputs
 
         check_outputs(settings, self._report_path, self._predictions_path, self._html_path)
+        self.fleet.load_weather()
         check_held_out_range(
             self.fleet, settings, is_evaluated=self.is_evaluated, replay_steps=self.replay_steps
         )

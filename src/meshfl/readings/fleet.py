@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.coarse_readings import repeat_readings
+from meshfl.readings.fleet_weather import find_weather_file
 from meshfl.readings.link_survey import LinkSurvey
 from meshfl.readings.series import SeriesBatch
 from meshfl.readings.sources import (
@@ -24,6 +25,7 @@ from meshfl.readings.sources import (
     open_source,
     read_metadata,
 )
+from meshfl.weather.wire.messages import Issue
 
 FLEET_FILE_NAMES = (
     *("fleet.json", "devices.csv", "links.csv", "labels.csv"),
@@ -112,6 +114,10 @@ class Fleet:
         zones = read_device_zones(self.path / "devices.csv")
         return {name: zone for name, zone in zip(self.device_ids, zones, strict=False) if zone}
 
+    def load_weather(self) -> dict[str, list[Issue]]:
+        """Return the issues of the weather file by zone; nothing without such a file."""
+        return self._weather
+
     @contextmanager
     def prefetch_topology(self) -> Iterator[None]:
         """Read the devices and links on a thread. Their next use raises any error again."""
@@ -132,6 +138,16 @@ class Fleet:
         from meshfl.readings.topology import read_links
 
         return read_links(self.path / "links.csv", self.device_ids)
+
+    @cached_property
+    def _weather(self) -> dict[str, list[Issue]]:
+        if (path := find_weather_file(self.path)) is None:
+            return {}
+        from meshfl.readings.weather_file import check_zones, read_weather_file
+
+        issues, zones = read_weather_file(path), self.load_weather_zones()
+        check_zones(path, issues.keys(), {zones.get(name, "") for name in self.device_ids})
+        return issues
 
     @cached_property
     def _source(self) -> ReadingSource:

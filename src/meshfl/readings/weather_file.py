@@ -1,6 +1,6 @@
 """Reads and writes a weather file. Importing this module loads PyArrow."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import pairwise
@@ -124,6 +124,17 @@ def read_weather_file(
     if not issues:
         raise InputError(f"{path} has no timestamp within {MAX_LEAD_HOURS} hours of its issue_time")
     return issues
+
+
+def check_zones(path: Path, file_zones: Set[str], device_zones: Set[str]) -> None:
+    """Refuse a weather file that no device would use. "" stands for no zone."""
+    if not file_zones.isdisjoint(device_zones):
+        return
+    if device_zones == {""}:
+        cause = "no device has a weather_zone; without that column, all devices get the same rows"
+    else:
+        cause = f"no row has the weather_zone of a device, such as {max(device_zones)!r}"
+    raise InputError(f"{path}: {cause}")
 
 
 def read_device_zones(path: Path) -> list[str]:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from meshfl.errors import InputError
 from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.forecaster import Forecaster, LoadDistribution, convert_to_kilowatts
+from meshfl.learning.weather.zone_weather import ZoneWeather, find_issue_times
 from meshfl.learning.window import (
     WINDOW_STEPS,
     LoadWindow,
@@ -49,9 +50,11 @@ class HeldOutBatch:
         series: SeriesBatch,
         train_step_count: int,
         horizon: int,
+        weathers: Sequence[ZoneWeather | None] = (),
     ) -> None:
         self.rows = rows
         self.device_ids = device_ids
+        self.weathers = weathers
         self.training = slice_batch(series, slice(None), 0, train_step_count)
         self._series = series
         self._horizon = horizon
@@ -107,7 +110,9 @@ class HeldOutBatch:
     ) -> LoadDistribution:
         """Return what the devices would serve. Without `forecaster`, that is the local fallback."""
         origins = self._origins.start + self.origin_indexes
-        return replay_served_loads(self._series, origins, settings.horizon, forecaster)
+        return replay_served_loads(
+            self._series, origins, settings.horizon, forecaster, self.weathers
+        )
 
     def estimate_served_peaks(self, served: LoadDistribution) -> Floats:
         """Return the 50% and 90% quantiles of the peaks of `served`, as [2, device, origin]."""
@@ -116,6 +121,12 @@ class HeldOutBatch:
         for row, index, peak in replay_peaks(self._series, origins, served):
             quantiles[:, row, index] = peak.median_kw, peak.upper_kw
         return quantiles
+
+    def list_weather_issue_times(self) -> list[list[int | None]]:
+        """Return Unix times, as [origin, device]."""
+        weathers, step_seconds = self.weathers or [None] * len(self.rows), self._series.step_seconds
+        times = self.origin_timestamps.tolist()
+        return [find_issue_times(weathers, time, step_seconds) for time in times]
 
     def get_actual_loads(self) -> Floats:
         """Return the readings after each origin, as [device, horizon, origin]; NaN is a gap."""
@@ -162,6 +173,8 @@ def load_batches(
     train_step_count = count_training_steps(fleet, settings)
     load_size = max(_LOAD_READING_COUNT // fleet.step_count, 1)
     batch_size = max(_BATCH_READING_COUNT // fleet.step_count, 1)
+    zone_weathers = {zone: ZoneWeather(issues) for zone, issues in fleet.load_weather().items()}
+    zones = fleet.load_weather_zones() if zone_weathers else {}
     for first in range(0, len(rows), load_size):
         loaded = fleet.load_series(rows[first : first + load_size])
         loaded_keys = np.array(keys[first : first + load_size])
@@ -173,6 +186,7 @@ def load_batches(
                 )
                 batch_rows = [rows[first + position] for position in positions]
                 device_ids = [fleet.device_ids[row] for row in batch_rows]
+                weathers = [zone_weathers.get(zones.get(name, "")) for name in device_ids]
                 yield HeldOutBatch(
-                    batch_rows, device_ids, series, train_step_count, settings.horizon
+                    batch_rows, device_ids, series, train_step_count, settings.horizon, weathers
                 )

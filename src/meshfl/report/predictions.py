@@ -24,6 +24,7 @@ _SCHEMA = pa.schema(
         "actual_kw": pa.list_(pa.float32()),
         "peak_kw": pa.float32(),
         "peak_upper_kw": pa.float32(),
+        "weather_issue_time": pa.timestamp("us", "UTC"),
     }
 )
 
@@ -62,4 +63,7 @@ def build_prediction_rows(
         values = loads[devices, :, origins].ravel()
         columns.append(pa.ListArray.from_arrays(offsets, pa.array(values, mask=np.isnan(values))))
     columns += map(pa.array, batch.estimate_served_peaks(served)[:, devices, origins])
+    issue_times = np.array(batch.list_weather_issue_times(), object)[origins, devices]
+    time_type = _SCHEMA.field("weather_issue_time").type
+    columns.append(pa.array(issue_times, pa.timestamp("s", "UTC")).cast(time_type))
     return pa.record_batch(columns, schema=_SCHEMA)

@@ -1,7 +1,7 @@
 """Replays the serving path at past origins, with no reading after each origin."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from itertools import repeat
 
@@ -17,6 +17,7 @@ from meshfl.learning.forecaster import (
 )
 from meshfl.learning.peaks import Peak, estimate_peaks
 from meshfl.learning.stages import run_stages
+from meshfl.learning.weather.zone_weather import ZoneWeather
 from meshfl.readings.series import SeriesBatch
 
 # Devices times origins per call. A call has the fixed cost of a few forecasts.
@@ -24,9 +25,16 @@ _BATCH_FORECAST_COUNT = 96
 
 
 def replay_served_loads(
-    series: SeriesBatch, origins: NDArray[np.intp], horizon: int, forecaster: Forecaster | None
+    series: SeriesBatch,
+    origins: NDArray[np.intp],
+    horizon: int,
+    forecaster: Forecaster | None,
+    weathers: Sequence[ZoneWeather | None] = (),
 ) -> LoadDistribution:
-    """Return the forecasts in kW from the columns `origins` of `series`."""
+    """Return the forecasts in kW from the columns `origins` of `series`.
+
+    `weathers` is empty, or has that of each row.
+    """
     step_count = count_window_steps(series.step_seconds)
     values = np.pad(series.values, [(0, 0), (step_count - 1, 0)], constant_values=np.nan)
     first_step = series.first_step - step_count + 1
@@ -47,7 +55,12 @@ def replay_served_loads(
                 )
                 columns = (origins[part] - start + step_count - 1).tolist()
                 stages = forecast_loads(
-                    batch, columns, horizon, None if is_new else forecaster, is_new=is_new
+                    batch,
+                    columns,
+                    horizon,
+                    None if is_new else forecaster,
+                    is_new=is_new,
+                    weathers=[weathers[row] for row in rows.tolist() if weathers],
                 )
                 results = np.array(run_stages(stages))
                 loads[:, rows[:, None], :, part] = results.transpose(1, 3, 0, 2)

@@ -29,8 +29,6 @@ MAX_SHIFT = 0.5
 # The interval narrows by this share of the gain. The past hours have forecasts of short leads or
 # observations, so the gain on them exceeds that on the future.
 NARROWING_FACTOR = 1 / 3
-# Longer steps leave too few values for a fit.
-MAX_STEP_SECONDS = 6 * HOUR_SECONDS
 # A device takes about 0.2 MB during its fit.
 _BATCH_SIZE = 16
 
@@ -44,7 +42,7 @@ def correct_loads(
     """Edit `loads`: [mean, median, lower or upper; row; lead]. The others are by row of `batch`."""
     groups: defaultdict[tuple[ZoneWeather, int], list[int]] = defaultdict(list)
     for row, (weather, origin) in enumerate(zip(weathers, origins, strict=True)):
-        if weather is not None and batch.step_seconds <= MAX_STEP_SECONDS:
+        if weather is not None:
             groups[weather, origin].append(row)
     for (weather, origin), rows in groups.items():
         origin_time = (batch.first_step + origin) * batch.step_seconds

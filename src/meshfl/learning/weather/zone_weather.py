@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
+from itertools import count
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 from meshfl.weather.issues import (
     HOUR_SECONDS,
     MISSING_CODE,
+    RETENTION_SECONDS,
     VARIABLES,
     count_hours,
     get_issue_key,
@@ -18,14 +20,17 @@ from meshfl.weather.wire.messages import Issue
 
 Codes = NDArray[np.uint8]
 
+# Longer steps leave too few values for a fit.
+MAX_STEP_SECONDS = 6 * HOUR_SECONDS
+_SERIALS = count()
 _MINIMUMS = np.array([[variable.minimum] for variable in VARIABLES])
 _RESOLUTIONS = np.array([[variable.resolution] for variable in VARIABLES])
 
 
 class ZoneWeather:
-    """Immutable. Two instances are equal only if they are identical."""
-
     def __init__(self, issues: Iterable[Issue]) -> None:
+        # Identifies this immutable object in a cache's key, without keeping it alive.
+        self.serial = next(_SERIALS)
         ordered = sorted(issues, key=get_issue_key)
         self._forecasts = [issue for issue in ordered if issue.observation_delay is None]
         self._observations = [issue for issue in ordered if issue.observation_delay is not None]
@@ -33,8 +38,9 @@ class ZoneWeather:
 
     def find_issue_time(self, origin_time: int, step_seconds: int) -> int | None:
         """Return the time of the newest forecast, if it covers the step after `origin_time`."""
-        if count := bisect_right(self._issue_times, origin_time):
-            newest = self._forecasts[count - 1]
+        known_count = bisect_right(self._issue_times, origin_time)
+        if known_count and step_seconds <= MAX_STEP_SECONDS:
+            newest = self._forecasts[known_count - 1]
             end_time = (newest.first_hour + count_hours(newest)) * HOUR_SECONDS
             if origin_time + 2 * step_seconds <= end_time:
                 return newest.issue_time
@@ -46,11 +52,21 @@ class ZoneWeather:
         An hour has its newest forecast, which has errors like those of the future hours. Only an
         hour without any has its observation.
         """
-        known = self._forecasts[: bisect_right(self._issue_times, origin_time)]
+        times = origin_time - RETENTION_SECONDS, origin_time
+        known = self._forecasts[slice(*(bisect_right(self._issue_times, time) for time in times))]
         forecasts = _overlay_issues(select_retained_issues(known), hours, origin_time)
         observations = _overlay_issues(self._observations, hours, origin_time)
         codes = np.where(forecasts == MISSING_CODE, observations, forecasts)
         return np.where(codes == MISSING_CODE, np.nan, _MINIMUMS + codes * _RESOLUTIONS)
+
+
+def find_issue_times(
+    weathers: Iterable[ZoneWeather | None], origin_time: int, step_seconds: int
+) -> list[int | None]:
+    return [
+        weather.find_issue_time(origin_time, step_seconds) if weather else None
+        for weather in weathers
+    ]
 
 
 def _overlay_issues(issues: Sequence[Issue], hours: range, origin_time: int) -> Codes:
