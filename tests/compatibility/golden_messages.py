@@ -55,7 +55,7 @@ def build_sample(node, name, structs):
         case inspect.IntType():
             return max(node.ge or 0, number % min(node.lt or 128, node.le or 128, 128))
         case inspect.StrType() | inspect.BytesType():
-            text = f"{number:08x}"[:2]
+            text = f"{number:08x}"[:2].ljust(node.min_length or 0, "0")
             return text if isinstance(node, inspect.StrType) else text.encode()
         case inspect.LiteralType():
             return node.values[-1]

@@ -35,7 +35,7 @@ def plan_repartition(
     present = [index for index in range(len(old.cluster_numbers)) if index not in locked]
     if not present:
         return None
-    planned = plan_partition(summary, msgpack.encode(_select_clusters(old, present)))
+    planned = plan_partition(summary, msgpack.encode(select_clusters(old, present)))
     if planned is None:
         return _confirm_landmarks(old, locked)
     new = decode_record(planned)
@@ -43,7 +43,7 @@ def plan_repartition(
     successors = list_successors(previous, planned)
     for index in present:
         member_counts[successors[index]] += silent_counts[index]
-    kept = _select_clusters(old, sorted(locked))
+    kept = select_clusters(old, sorted(locked))
     combined = structs.replace(
         new,
         cluster_numbers=new.cluster_numbers + kept.cluster_numbers,
@@ -51,6 +51,7 @@ def plan_repartition(
         landmarks=new.landmarks + kept.landmarks,
         labels=new.labels + bytes(label + len(member_counts) for label in kept.labels),
         radii=new.radii + kept.radii,
+        shares=new.shares + kept.shares,
         stale_numbers=kept.cluster_numbers,
     )
     is_too_large = (
@@ -62,7 +63,7 @@ def plan_repartition(
 
 def _confirm_landmarks(old: PartitionRecord, locked: Collection[int]) -> bytes | None:
     """Return `old` with no stale cluster outside `locked`, or None if it has none there."""
-    stale_numbers = _select_clusters(old, sorted(locked)).stale_numbers
+    stale_numbers = select_clusters(old, sorted(locked)).stale_numbers
     if stale_numbers == old.stale_numbers:
         return None
     return msgpack.encode(structs.replace(old, carried=(), stale_numbers=stale_numbers))
@@ -86,11 +87,11 @@ def list_successors(
 def keep_clusters(partition: bytes, indexes: list[int]) -> bytes:
     """Return `partition` with only the clusters `indexes`."""
     return msgpack.encode(
-        structs.replace(_select_clusters(decode_record(partition), indexes), carried=())
+        structs.replace(select_clusters(decode_record(partition), indexes), carried=())
     )
 
 
-def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRecord:
+def select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRecord:
     rows = [row for row, label in enumerate(record.labels) if label in indexes]
     numbers = tuple(record.cluster_numbers[index] for index in indexes)
     return structs.replace(
@@ -101,6 +102,7 @@ def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRe
         landmarks=np.frombuffer(record.landmarks, np.int8).reshape(-1, DIMENSION)[rows].tobytes(),
         labels=bytes(indexes.index(record.labels[row]) for row in rows),
         radii=bytes(record.radii[row] for row in rows),
+        shares=bytes(record.get_shares()[row] for row in rows),
     )
 
 
@@ -109,7 +111,7 @@ def _find_successor(
 ) -> int:
     """Return the cluster of `partition` that most landmarks of cluster `index` would join."""
     rule = decode_partition(partition)
-    landmarks = np.frombuffer(_select_clusters(old, [index]).landmarks, np.int8)
+    landmarks = np.frombuffer(select_clusters(old, [index]).landmarks, np.int8)
     scores = rule.score_landmarks(landmarks.reshape(-1, DIMENSION).astype(np.float32))
     exclude_clusters(rule, scores, excluded_ids)
     return int(np.bincount(rule.labels[scores.argmin(axis=1)]).argmax())

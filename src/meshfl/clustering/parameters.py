@@ -94,6 +94,9 @@ MAX_EXCESS_IMBALANCE = 0.25
 # Leaves room, under the protocol's limit of 64, for the locked clusters that a survey omits.
 MAX_CLUSTER_COUNT = 40
 
+# Clusters of different regions whose centroids are nearer than this are one group.
+GROUP_DISTANCE = 1.0
+
 # Change over time
 
 # Separation scores within this factor are a tie. Evidence must exceed a threshold by more to change

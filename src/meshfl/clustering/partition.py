@@ -50,6 +50,13 @@ class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     stale_numbers: tuple[int, ...] = ()
     # The newest epoch when the certificates' counts were estimated; None up to release 0.4.
     estimate_epoch: int | None = None
+    # Per landmark, its share of its cluster, from 1 to 255; empty up to release 0.4.
+    shares: bytes = b""
+    # See meshfl.clustering.adoption.
+    adopted_numbers: tuple[int, ...] = ()
+
+    def get_shares(self) -> bytes:
+        return self.shares or b"\1" * len(self.labels)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -172,6 +179,7 @@ def _encode_partition(
 ) -> bytes:
     nodes, grouping = condense_landmarks(Landmarks(nodes, grouping))
     counts = np.bincount(grouping.labels, nodes.counts)
+    shares = 255 * nodes.counts / counts[grouping.labels]
     labels = range(len(counts))
     new_labels = [label for label in labels if label not in inherited]
     numbers = inherited | {label: number for number, label in enumerate(new_labels, next_number)}
@@ -185,6 +193,7 @@ def _encode_partition(
         is_continuum=grouping.is_continuum,
         landmarks=nodes.centroids.astype(np.int8).tobytes(),
         labels=grouping.labels.astype(np.uint8).tobytes(),
+        shares=np.clip(np.rint(shares), 1, 255).astype(np.uint8).tobytes(),
         radii=np.minimum(compute_outlier_radii(nodes), 255).astype(np.uint8).tobytes(),
     )
     return msgpack.encode(record)
@@ -202,6 +211,8 @@ def decode_record(partition: bytes) -> PartitionRecord:
         len(set(record.cluster_numbers)) == len(record.member_counts) == cluster_count
         and set(record.labels) == set(range(cluster_count))
         and len(record.landmarks) / DIMENSION == len(record.labels) == len(record.radii)
+        and len(record.get_shares()) == len(record.labels)
+        and 0 not in record.shares
     ):
         raise ValueError(f"partition of {cluster_count} clusters has inconsistent field lengths")
     return record

@@ -32,12 +32,6 @@ def compute_address(node: str, index: int) -> int:
     return (int(node.removeprefix("node-")) + 1) * MAX_DEVICE_COUNT + index
 
 
-def split_address(address: int) -> tuple[int, int]:
-    """Return the node number, which is -1 for a plain device index, and the device index."""
-    quotient, index = divmod(address, MAX_DEVICE_COUNT)
-    return quotient - 1, index
-
-
 class _BorderPackets(PacketExchange):
     def _deliver(self, target: int, source: int, item: bytes | LinkEvent) -> None:
         """A region of a later protocol level may send unknown messages, so the link stays up."""

@@ -106,7 +106,7 @@ class QueryRelay:
             on_result(failure)
         else:
             descending = InspectionRequest(request.nonce, True, query)
-            self._forward_request(self._find_next_hop(query.index), descending, on_result)
+            self._forward_request(self.find_next_hop(query.index), descending, on_result)
 
     def _take_token(self, now: float) -> bool:
         refill_count = max(now - self._refill_time, 0) * self._limits.requests_per_second
@@ -116,7 +116,7 @@ class QueryRelay:
             self._token_count -= 1
         return has_token
 
-    def _find_next_hop(self, index: int) -> int:
+    def find_next_hop(self, index: int) -> int:
         """The neighbor may have another parent by now. Its own routes are still valid."""
         for neighbor, voters in self._device.list_child_voters():
             if neighbor != self._port.index and index in count_votes(voters, NO_DEVICES).present:

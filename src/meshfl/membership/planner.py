@@ -11,7 +11,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap
 
-from meshfl.clustering.carry_over import keep_clusters, plan_repartition
+from meshfl.clustering.adoption import plan_around_adopted
+from meshfl.clustering.carry_over import keep_clusters
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally
@@ -217,6 +218,13 @@ def list_locked_clusters(head: Epoch, record: ProposeRecord) -> list[int]:
     return sorted(head.cluster_indexes[cluster_id] for cluster_id in locked_ids)
 
 
+def may_adopt_clusters(head: Epoch, record: ProposeRecord, present_count: int) -> bool:
+    """As for a survey, a partition first gets a round, and a lock keeps its members."""
+    is_settled = record.partition == head.partition and head.record.unsurveyed is None
+    is_locked = record.policy.is_frozen or list_locked_clusters(head, record)
+    return is_settled and not is_locked and may_repartition(present_count, head)
+
+
 def _plan_next_partition(
     summary: bytes, surveyed_counts: Mapping[int, int], head: Epoch, record: ProposeRecord
 ) -> bytes | None:
@@ -226,7 +234,7 @@ def _plan_next_partition(
             silent_counts.append(entry.max_member_count)
         else:
             silent_counts.append(max(0, entry.member_count - surveyed_counts.get(index, 0)))
-    return plan_repartition(summary, record.partition, silent_counts, locked)
+    return plan_around_adopted(summary, record.partition, silent_counts, locked)
 
 
 def _restart_chains(entries: tuple[ClusterEntry, ...], renamed: bytes) -> tuple[ClusterEntry, ...]:

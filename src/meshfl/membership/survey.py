@@ -21,6 +21,9 @@ class Surveyor:
         self._membership = membership
         self.edges = edges
 
+    def get_signature(self) -> bytes | None:
+        return self._membership.signature
+
     def is_ready(self, request: Collect) -> bool:
         """A summary needs the signature, and so does an uncounted device's request to join."""
         membership = self._membership

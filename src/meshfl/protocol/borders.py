@@ -6,7 +6,7 @@ wave, vote, marker or record can cross. Tags are 110 to 119 in groups, and 120 a
 
 from msgspec import Struct
 
-from meshfl.groups.wire.messages import CatalogOffer
+from meshfl.groups.wire.messages import GroupMessage
 from meshfl.weather.wire.messages import BorderWeather
 
 
@@ -21,4 +21,4 @@ class BorderLink(Struct, frozen=True, array_like=True, order=True):
     node: str
 
 
-BorderMessage = CatalogOffer | BorderWeather
+BorderMessage = GroupMessage | BorderWeather

@@ -9,6 +9,7 @@ Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages
 
 from meshfl.archive.wire.messages import ArchiveMessage
 from meshfl.cluster_trees.wire.messages import ClusterMessage
+from meshfl.groups.wire.messages import BorderTransit
 from meshfl.inspection.wire.messages import InspectionMessage
 from meshfl.protocol.mesh_messages import MeshMessage
 from meshfl.protocol.records import Bundle
@@ -43,6 +44,7 @@ Message = (
     | InspectionMessage
     | WeatherMessage
     | SealMessage
+    | BorderTransit
     | ForkNotice
     | LinkUp
     | LinkDown

@@ -26,6 +26,7 @@ SETTING_LIMITS = {
     "round_interval_seconds": 10**9,
     "gossip_steps": 100,
     "exchange_interval_rounds": 10**9,
+    "averaging_interval_rounds": 10**9,
 }
 
 SettingValues = tuple[tuple[str, bool | int | float | str], ...]

@@ -46,6 +46,9 @@ class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     # "cluster-parents" gives each cluster its own tree for sums and models, and
     # "cluster-aggregators" also its own device to solve and validate.
     aggregation_mode: AggregationMode = "shared-tree"
+    # Once in this many rounds, a cluster proposes its mean with a cluster of its group in an
+    # adjacent region; 0 disables that.
+    averaging_interval_rounds: Annotated[int, Meta(ge=0)] = 16
 
     @property
     def has_cluster_trees(self) -> bool:

@@ -30,6 +30,8 @@ class RoundInputs(NamedTuple):
     rejection_counts: Mapping[str, int]
     # For these cluster indexes, the only candidate is this model, if it is cached.
     forced_hashes: Mapping[int, bytes]
+    # By cluster index, an unchecked model of an adjacent region, and whether the cluster is young.
+    neighbor_models: Mapping[int, tuple[bytes, bool]] = {}
 
 
 def is_exchange_due(entry: ClusterEntry, cluster_index: int, interval_rounds: int) -> bool:
@@ -46,7 +48,7 @@ def build_candidate_sets(
 
     A blend uses the other clusters' candidates, and the cached heads of those without a sum here.
     """
-    entries, sums, rejection_counts, forced_hashes = inputs
+    entries, sums, rejection_counts, forced_hashes, neighbor_models = inputs
     aggregation, interval_rounds = platform.aggregation, platform.settings.exchange_interval_rounds
     candidate_sets = []
     for cluster_index, entry in enumerate(entries):
@@ -84,6 +86,8 @@ def build_candidate_sets(
             with _contain_errors(candidate_set):
                 blends = aggregation.build_blends(plain[own_index], update, donors)
                 candidate_set.candidates += blends
+        if own_index in neighbor_models and own_index in plain and candidate_set.candidates:
+            _add_neighbor_candidates(candidate_set, aggregation, *neighbor_models[own_index])
     return candidate_sets
 
 
@@ -122,6 +126,23 @@ def _add_candidates(candidate_set: CandidateSet, aggregation: Aggregation) -> No
     if head_model and (retry_count := candidate_set.rejection_count):
         damped = aggregation.build_damped_candidate(head_model, candidate, retry_count)
         candidate_set.candidates.append(damped)
+
+
+def _add_neighbor_candidates(
+    candidate_set: CandidateSet, aggregation: Aggregation, model: bytes, is_young: bool
+) -> None:
+    """Add the mean of `model` and the cluster's candidate and, if `is_young`, `model` itself.
+
+    Both are encoded again, so no foreign byte is committed. An unusable `model` changes nothing.
+    """
+    partners = [candidate_set.candidates[0], *[model] * is_young]
+    try:
+        means = [aggregation.build_damped_candidate(partner, model, 1) for partner in partners]
+    except MODEL_ERRORS as error:
+        _logger.warning("ignoring a model of another region: %s", describe_error(error))
+        return
+    candidate_set.candidates += means
+    candidate_set.preferred_count = len(means)
 
 
 @contextmanager

@@ -66,6 +66,9 @@ class CandidateSet:
     total: ClusterSum
     head_model: bytes | None
     candidates: list[bytes] = field(default_factory=list)
+    # This many last candidates hold a neighbor's model. Validation origins lie among the members'
+    # own readings and favor their solution, so the last of these within the limit wins.
+    preferred_count: int = 0
     # The epochs just before this one in which all candidates were rejected.
     rejection_count: int = 0
     # The only candidate is the best earlier model, which replaces a clearly worse head.
@@ -163,6 +166,9 @@ class CandidateSet:
             winner = 0
         is_limited = self.head_model is not None and not self.is_rollback
         max_loss = MAX_LOSS_RATIO * result.loss_sums[0] / regression if is_limited else math.inf
+        for index in range(len(losses) - self.preferred_count, len(losses)):
+            if losses[index] <= min(max_loss, MAX_LOSS_RATIO * min(losses)):
+                winner = index
         if not self.is_rollback:
             # A shorter step or a blend can pass although the solution itself is wrong.
             self.has_failed = losses[0] > max_loss

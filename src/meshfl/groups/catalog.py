@@ -1,0 +1,102 @@
+"""The catalog names the groups. Regions with equal catalogs give one kind the same identifier.
+
+An entry describes one cluster of any region. To merge, sort the entries by size, and keep each one
+that is at least GROUP_DISTANCE from all kept ones. A cluster's group is its nearest entry. So if
+"north-c1" with 900 members and "south-c3" with 40 are alike, both are in the group "north-c1", and
+only that entry travels on. A catalog thus grows with the kinds of load, and not with the regions.
+
+Only its own region renews an entry. Every other copy ages, so that of an ended cluster expires.
+"""
+
+from collections.abc import Iterable
+from functools import lru_cache
+
+import numpy as np
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from meshfl.clustering import parameters
+from meshfl.clustering.centroids import compute_centroids, measure_centroid_distances
+from meshfl.clustering.partition import decode_partition
+from meshfl.groups.wire.messages import MAX_GROUP_COUNT, Catalog, CatalogEntry
+
+# An entry ages by about 2 per region that it crosses, so it reaches 128 regions in a row. That of
+# an ended cluster lasts for up to 6 weeks.
+MAX_AGE = 256
+
+_DECODER: msgpack.Decoder[Catalog] = msgpack.Decoder(Catalog)
+
+
+def encode_catalog(catalog: Catalog) -> bytes:
+    return msgpack.encode(catalog) if catalog else b""
+
+
+@lru_cache(maxsize=16)
+def decode_catalog(encoded: bytes) -> Catalog:
+    return _DECODER.decode(encoded) if encoded else ()
+
+
+def age_catalog(catalog: Catalog, age_step: int) -> Catalog:
+    return tuple(replace(entry, age=entry.age + age_step) for entry in catalog)
+
+
+def has_equal_groups(first: Catalog, second: Catalog) -> bool:
+    return [replace(e, age=0) for e in first] == [replace(e, age=0) for e in second]
+
+
+def list_own_entries(partition: bytes) -> list[CatalogEntry]:
+    """The size class keeps a small change of a member count from renaming a group."""
+    rule = decode_partition(partition)
+    size_classes = (count.bit_length() for count in rule.member_counts)
+    return list(map(CatalogEntry, rule.cluster_ids, size_classes, compute_centroids(partition)))
+
+
+def merge_entries(entries: Iterable[CatalogEntry]) -> Catalog:
+    """The result does not depend on the order of `entries`."""
+    newest: dict[str, CatalogEntry] = {}
+    for entry in sorted(entries, key=lambda entry: (entry.age, entry.size_class, entry.centroid)):
+        if entry.age <= MAX_AGE:
+            newest.setdefault(entry.group_id, entry)
+    ordered = sorted(newest.values(), key=lambda entry: (-entry.size_class, entry.group_id))
+    centroids = b"".join(entry.centroid for entry in ordered)
+    is_near = measure_centroid_distances(centroids, centroids) < parameters.GROUP_DISTANCE
+    kept: list[int] = []
+    for index in range(len(ordered)):
+        if not is_near[index, kept].any():
+            kept.append(index)
+    return tuple(ordered[index] for index in kept[:MAX_GROUP_COUNT])
+
+
+@lru_cache(maxsize=16)
+def list_group_ids(partition: bytes, encoded_catalog: bytes) -> tuple[str, ...]:
+    """Return the group of each cluster. In a region without a border, each is its own group."""
+    if not partition:
+        return ()
+    cluster_ids, catalog = decode_partition(partition).cluster_ids, decode_catalog(encoded_catalog)
+    if not catalog:
+        return cluster_ids
+    distances = measure_centroid_distances(
+        b"".join(compute_centroids(partition)), b"".join(entry.centroid for entry in catalog)
+    )
+    # Only a full catalog lacks a near entry.
+    is_near = distances.min(axis=1) < parameters.GROUP_DISTANCE
+    nearest_ids = [catalog[index].group_id for index in distances.argmin(axis=1)]
+    return tuple(np.where(is_near, nearest_ids, cluster_ids).tolist())
+
+
+@lru_cache(maxsize=16)
+def list_missing_groups(partition: bytes, encoded_catalog: bytes) -> tuple[tuple[int, ...], bytes]:
+    """Return the indexes and the centroids of the entries that `partition` may adopt.
+
+    Each region cuts a continuum differently, so another region's part of it is no further kind.
+    """
+    if not partition or decode_partition(partition).is_continuum:
+        return (), b""
+    catalog, own_centroids = decode_catalog(encoded_catalog), b"".join(compute_centroids(partition))
+    indexes = tuple(
+        index
+        for index, entry in enumerate(catalog)
+        if measure_centroid_distances(entry.centroid, own_centroids).min()
+        >= parameters.GROUP_DISTANCE
+    )
+    return indexes, b"".join(catalog[index].centroid for index in indexes)
