@@ -8,6 +8,25 @@ groups:
         for: 30m
         annotations:
           summary: "{{ $value }} devices of {{ $labels.instance }} are stale: {{ $labels.cause }}"
+      - alert: MeshflForecastErrorHigh
+        # Hourly scores are noisy, so both sides are means. The week before yesterday is the
+        # baseline. An error under 2% of the load alerts no one.
+        expr: >-
+          max by (job, cluster_id) (avg_over_time(meshfl_cluster_served_error[6h]))
+          > 2 * clamp_min(
+            max by (job, cluster_id) (avg_over_time(meshfl_cluster_served_error[7d] offset 1d)),
+            0.01)
+        for: 1h
+        annotations:
+          summary: "The forecast error of cluster {{ $labels.cluster_id }} has doubled in a week"
+      - alert: MeshflForecastIntervalsTooNarrow
+        # It also covers a new cluster, which has no baseline.
+        expr: max by (job, cluster_id) (avg_over_time(meshfl_cluster_coverage[1d])) < 0.5
+        for: 6h
+        annotations:
+          summary: >-
+            Under half of the readings of cluster {{ $labels.cluster_id }} lie within their 80%
+            interval
   - name: meshfl-nodes
     rules:
       - alert: MeshflNodeDown

@@ -7,7 +7,9 @@ fleet's mean at that time. Readings are in units of the device's scale, which is
 
 import argparse
 from contextlib import ExitStack
+from functools import cache, partial
 from itertools import islice
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
@@ -17,15 +19,18 @@ from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import QuantileTransformer
 from threadpoolctl import threadpool_limits
 
-from meshfl.learning import baseline
+from meshfl.learning import baseline, live_accuracy
 from meshfl.learning.linear import LinearModel
 from meshfl.learning.refined import INTERVAL_ROUNDS, find_adapter_round
 from meshfl.learning.registry import load_model
 from meshfl.learning.signature import compute_signatures
+from meshfl.learning.stages import run_stages
 from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import open_fleet
+from meshfl.readings.series import Series
 from meshfl.report.central import build_windows, iterate_rounds
+from meshfl.report.served_replay import replay_served_loads
 
 # Consecutive rounds, one new reading apart, that the observer records.
 ROUND_COUNT = 24
@@ -84,6 +89,37 @@ def observe_round(versions, series, stop: int, round_number: int, member_count: 
     return np.column_stack([update, losses[:, :1], changes]), window.loads[:, -1]
 
 
+def create_score_observer(version, series):
+    """Return a function from a number of readings to each device's live accuracy.
+
+    The scores change with every reading, as with hourly steps. That is the observer's best case.
+    """
+    step_seconds = series.step_seconds
+
+    @cache
+    def forecast_fleet(stop):
+        return np.array(replay_served_loads(series, np.array([stop - 1]), 4, version))[..., 0]
+
+    def replay_forecast(row, stop_step):
+        loads = forecast_fleet(stop_step - series.first_step)[:, row]
+        fields = dict(zip(("load_kw", "median_kw", "lower_kw", "upper_kw"), loads, strict=True))
+        return SimpleNamespace(origin=(stop_step - 1) * step_seconds, **fields)
+
+    def score_device(row, stop):
+        history = Series(series.first_step, series.values[row, :stop])
+        readings = live_accuracy.select_readings(history, step_seconds, step_seconds)
+        stages = readings and live_accuracy.score_forecasts(
+            readings, 4, partial(replay_forecast, row)
+        )
+        return (stages and run_stages(stages)) or (0, 0, 0, 0)
+
+    @cache
+    def observe_scores(stop):
+        return np.float16([score_device(row, stop) for row in range(len(series.values))])
+
+    return observe_scores
+
+
 def decode_differences(observe, step_count: int) -> list[float]:
     """Estimate the newest reading from one round's messages, then from two rounds' difference.
 
@@ -135,6 +171,11 @@ def main() -> None:
         action="store_true",
         help="every device also sends the network's gradient and loss, in every round",
     )
+    parser.add_argument(
+        "--accuracy",
+        choices=["added", "alone"],
+        help="every device also sends its live accuracy in every round, or only that",
+    )
     arguments = parser.parse_args()
     fleet = open_fleet(arguments.fleet)
     series = fleet.load_series(range(len(fleet.device_ids)))
@@ -146,16 +187,22 @@ def main() -> None:
         # The versions before and after the adapter's first step.
         pair = versions[round_number - 2 : round_number]
 
+        observe_scores = create_score_observer(versions[0], series)
+
         def observe(stop):
             messages, readings = observe_round(versions[:1], series, stop, 2, arguments.members)
             if arguments.network:
                 network_messages, _ = observe_round(pair, series, stop, round_number, 1)
                 messages = np.hstack([messages, network_messages])
+            if arguments.accuracy:
+                messages = messages if arguments.accuracy == "added" else messages[:, :0]
+                messages = np.hstack([messages, observe_scores(stop)])
             return messages, readings
 
         if arguments.unprotected:
             stack.enter_context(patch.object(baseline, "MIN_PROFILE_DAYS", 0))
-            for module in ("window", "baseline", "mlp"):
+            stack.enter_context(patch.object(live_accuracy, "ORIGIN_COUNT", 99))
+            for module in ("window", "baseline", "mlp", "live_accuracy"):
                 stack.enter_context(
                     patch(f"meshfl.learning.{module}.draw_private_noise", draw_zeros)
                 )

@@ -6,16 +6,22 @@ from typing import ParamSpec, TypeVar
 
 from meshfl import runs
 from meshfl.admin import control, discovery
+from meshfl.client.coverage import Coverage
 from meshfl.client.fleet import FleetClient
 from meshfl.client.inspection import AbsenceList
 from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.overloads import OverloadList
 from meshfl.client.schema import (
     AbsentDevice,
+    AccuracyReport,
+    ClusterAccuracy,
     DeviceDetails,
     DeviceInfo,
     DeviceReading,
     FleetInfo,
     Forecast,
+    NodeOverloads,
+    Overload,
     Reading,
     SavedVersion,
 )
@@ -63,6 +69,9 @@ start_fleet = _convert_os_errors(control.start_fleet)
 __all__ = [
     "AbsenceList",
     "AbsentDevice",
+    "AccuracyReport",
+    "ClusterAccuracy",
+    "Coverage",
     "DeviceDetails",
     "DeviceInfo",
     "DeviceReading",
@@ -76,6 +85,9 @@ __all__ = [
     "NodeClient",
     "NodeEntry",
     "NodeError",
+    "NodeOverloads",
+    "Overload",
+    "OverloadList",
     "Reading",
     "Report",
     "SavedVersion",

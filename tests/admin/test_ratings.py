@@ -34,7 +34,7 @@ def state_directory(tmp_path):
 
 
 def load_ratings(entry):
-    return RatingsFile(Path(entry.config)).load_ratings()
+    return RatingsFile(Path(entry.config).parent).load_ratings()
 
 
 def merge_ratings(state_directory):
@@ -66,7 +66,7 @@ def test_enrollment_signs_no_rating(state_directory, tmp_path):
 
 
 def test_changed_ratings_reach_a_running_node_and_its_replacement(state_directory, tmp_path):
-    files = [RatingsFile(Path(entry.config)) for entry in read_node_list(state_directory)]
+    files = [RatingsFile(Path(entry.config).parent) for entry in read_node_list(state_directory)]
     assert sum(len(file.load_ratings()) for file in files) == 3
     (path := tmp_path / "ratings.csv").write_text("device_id,rating_kw\na,\nc,100\nd,1000\n")
     expected = {"b": 400.5, "c": 100, "d": 1000}
@@ -103,7 +103,7 @@ def test_invalid_table_changes_no_rating(state_directory, tmp_path, content, mes
 
 
 def test_damaged_file_is_reported_until_it_is_repaired(tmp_path):
-    path, file = tmp_path / RATINGS_FILE, RatingsFile(tmp_path / "node.toml")
+    path, file = tmp_path / RATINGS_FILE, RatingsFile(tmp_path)
     path.write_text('{"a": 2')
     assert file.load_ratings() == {}
     assert RATINGS_FILE in file.problem

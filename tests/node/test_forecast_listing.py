@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from pathlib import Path
 from types import SimpleNamespace
 
 from aiohttp import web
@@ -20,6 +21,7 @@ def create_application(forecasting, turns):
             specs={i: DeviceSpec(i, str(i), (), i) for i in range(5)},
         ),
         driver=SimpleNamespace(request_gate=SimpleNamespace(wait_for_listing_turn=turns.acquire)),
+        credentials=SimpleNamespace(directory=Path("absent")),
         forecasting=forecasting,
         get_status=lambda _: STOPPED_STATUS,
     )

@@ -8,7 +8,6 @@ import typer
 from meshfl.cli import client_options as options
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
-from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError
 
 
@@ -51,6 +50,10 @@ def run_forecast(
     print(f"Model: {model}")
     print(f"Origin: {forecast.origin.isoformat()}")
     print(f"Stale: yes ({forecast.stale_reason})" if forecast.stale else "Stale: no")
+    if forecast.peak_kw is not None:
+        print(f"Peak: {forecast.peak_kw:.3f} kW (90%: {forecast.peak_upper_kw:.3f} kW)")
+    if (probability := forecast.overload_probability) is not None:
+        print(f"Overload probability: {probability:.0%} (rating: {forecast.rating_kw:g} kW)")
     columns = forecast.load_kw, forecast.lower_kw, forecast.median_kw, forecast.upper_kw
     options.print_table(
         ("Timestamp", "Load (kW)", "10%", "50%", "90%"),
@@ -65,8 +68,8 @@ def export_forecasts(client: FleetClient, output_path: Path) -> None:
     from meshfl.client.forecast_table import write_forecasts
 
     result = write_forecasts(client, output_path)
-    device_count, hosted_count = result.device_count, result.hosted_count
-    roster_size, errors = result.roster_size, result.errors
+    device_count, hosted_count = result.device_count, result.coverage.hosted_count
+    roster_size = result.coverage.roster_size
     total = f" of {roster_size:,}" if device_count < roster_size else ""
     print(
         f"Wrote the forecasts of {device_count:,}{total} devices ({result.stale_count:,} stale) "
@@ -77,17 +80,5 @@ def export_forecasts(client: FleetClient, output_path: Path) -> None:
             f"warning: {hosted_count - device_count:,} devices have no readings to forecast from",
             err=True,
         )
-    gaps = []
-    if not roster_size:
-        gaps.append("the fleet's size is unknown to the nodes that responded")
-    elif result.voter_count < roster_size:
-        gaps.append(f"{roster_size - result.voter_count:,} of {roster_size:,} devices are missing")
-    remedy = "a node forecasts only for its own devices, so pass --state or one --url per node"
-    if errors:
-        causes = format_names([f"{name}: {error.cause}" for name, error in errors.items()])
-        gaps.append(
-            f"the devices of {len(errors):,} of {len(client.nodes):,} nodes are missing; {causes}"
-        )
-        remedy = "start or reconnect these nodes"
-    if gaps:
-        raise MeshflError(f"the result is incomplete: {'; '.join(gaps)}; {remedy}")
+    if gaps := result.coverage.describe_gaps():
+        raise MeshflError(gaps)

@@ -23,6 +23,7 @@ COMMAND_NAMES = (
     "simulate",
     "status",
     "forecast",
+    "overloads",
     "export",
     "dashboard",
     "collect",

@@ -9,9 +9,12 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from meshfl.client.coverage import Coverage
 from meshfl.client.inspection import AbsenceList, DeviceNames, complete_reason
 from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.overloads import OverloadList, merge_overloads
 from meshfl.client.schema import (
+    DEFAULT_MIN_PROBABILITY,
     AbsenceLookup,
     DeviceDetails,
     DeviceLookup,
@@ -20,7 +23,7 @@ from meshfl.client.schema import (
     NodeSummary,
     SavedVersion,
 )
-from meshfl.client.status import FleetStatus, build_status, describe_other_fleet
+from meshfl.client.status import FleetStatus, build_status, count_voters, describe_other_fleet
 from meshfl.errors import InputError
 
 # Each request holds a file descriptor, and the usual limit per process is 1,024.
@@ -109,6 +112,34 @@ class FleetClient:
                     summaries[node] = NodeError(node.url, describe_other_fleet(summary))
         return summaries
 
+    def query_hosts(
+        self, request: Callable[[NodeClient], Result]
+    ) -> tuple[Iterator[Result], Coverage]:
+        """Ask each node of the fleet about its own devices. Raise an error if none answers.
+
+        The coverage is final once the iterator ends.
+        """
+        results = self.get_fleet_summaries()
+        errors = {n.name: error for n, error in results.items() if isinstance(error, NodeError)}
+        if not (nodes := sort_by_epoch(results)):
+            raise next(iter(errors.values()))
+        fleet = FleetClient(nodes[:MAX_EPOCH_REQUESTS]).get_fleet()
+        coverage = Coverage(len(self.nodes), fleet.roster_size - fleet.revoked_voter_count, errors)
+        summaries = {node: s for node, s in results.items() if isinstance(s, NodeSummary)}
+
+        def iterate_results() -> Iterator[Result]:
+            for node, result in FleetClient(list(summaries)).query_nodes(request):
+                if isinstance(result, NodeError):
+                    errors[node.name] = result
+                    continue
+                coverage.hosted_count += sum(g.device_count for g in summaries[node].groups)
+                coverage.voter_count += count_voters(summaries[node])
+                yield result
+            if all(node.name in errors for node in nodes):
+                raise errors[nodes[0].name]
+
+        return iterate_results(), coverage
+
     def get_status(self, summaries: Summaries | None = None) -> FleetStatus:
         """Merge the views of all nodes. Nodes that fail are listed, and raise no error."""
         summaries = dict(summaries or self.get_summaries())
@@ -195,6 +226,11 @@ class FleetClient:
     def get_forecast(self, device_id: str) -> Forecast:
         subject = f"device {device_id!r}"
         return self._find_first(subject, lambda node: node.get_forecast(device_id))[1]
+
+    def list_overloads(self, min_probability: float = DEFAULT_MIN_PROBABILITY) -> OverloadList:
+        """Nodes that fail raise no error unless all do; the result's `coverage` lists them."""
+        parts, coverage = self.query_hosts(lambda node: node.list_overloads(min_probability))
+        return merge_overloads(list(parts), coverage)
 
     def get_model(self, model_hash: str) -> bytes:
         return self._find_first(f"model {model_hash}", lambda node: node.get_model(model_hash))[1]

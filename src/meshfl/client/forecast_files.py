@@ -12,6 +12,8 @@ from meshfl.errors import InputError
 from meshfl.spreadsheet_text import escape_formula
 
 LOAD_COLUMNS = ("load_kw", "median_kw", "lower_kw", "upper_kw")
+# Each describes a whole horizon, and is repeated in its rows.
+PEAK_COLUMNS = ("peak_kw", "peak_upper_kw", "rating_kw", "overload_probability")
 
 
 def write_forecast_csv(path: Path, batches: Iterable[Sequence[Forecast]]) -> None:
@@ -34,7 +36,7 @@ def write_forecast_parquet(path: Path, batches: Iterable[Sequence[Forecast]]) ->
 
     types = {
         **dict.fromkeys(("origin", "timestamp"), pa.timestamp("s", "UTC")),
-        **dict.fromkeys(LOAD_COLUMNS, pa.float64()),
+        **dict.fromkeys(LOAD_COLUMNS + PEAK_COLUMNS, pa.float64()),
         "version": pa.int64(),
         "stale": pa.bool_(),
     }
@@ -64,4 +66,5 @@ def _build_columns(
         "version": repeat_values(v and v.version for v in versions),
         "stale": repeat_values(f.stale for f in forecasts),
         "stale_reason": repeat_values(f.stale_reason for f in forecasts),
+        **{name: repeat_values(getattr(f, name) for f in forecasts) for name in PEAK_COLUMNS},
     }

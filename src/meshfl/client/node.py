@@ -21,7 +21,9 @@ from urllib.parse import SplitResult, quote, urlencode, urlsplit
 import msgspec
 
 from meshfl.client.schema import (
+    DEFAULT_MIN_PROBABILITY,
     AbsenceLookup,
+    AccuracyReport,
     ChangePage,
     DeviceInfo,
     DeviceLookup,
@@ -29,6 +31,7 @@ from meshfl.client.schema import (
     ErrorBody,
     FleetInfo,
     Forecast,
+    NodeOverloads,
     NodeSummary,
     Reading,
     ReadingReceipt,
@@ -209,6 +212,10 @@ class NodeClient:
     def get_fleet(self) -> FleetInfo:
         return self._get_json("/v1/fleet", FleetInfo)
 
+    def list_accuracy(self) -> list[AccuracyReport]:
+        """Return the last week of `get_fleet().health.accuracy`, the oldest first."""
+        return self._get_json("/v1/accuracy", list[AccuracyReport])
+
     def get_summary(self, *, with_devices: bool = False) -> NodeSummary:
         return self._get_json("/v1/summary" + "?devices=true" * with_devices, NodeSummary)
 
@@ -234,6 +241,11 @@ class NodeClient:
     def list_forecasts(self) -> list[Forecast]:
         """Return the forecast of each device of the node that has a reading, in no fixed order."""
         return self._get_json("/v1/forecasts", list[Forecast])
+
+    def list_overloads(self, min_probability: float = DEFAULT_MIN_PROBABILITY) -> NodeOverloads:
+        if not 0 <= min_probability <= 1:
+            raise InputError(f"min_probability must be from 0 to 1, but is {min_probability}")
+        return self._get_json(f"/v1/overloads?min_probability={min_probability:.9f}", NodeOverloads)
 
     def post_readings(self, device_id: str, readings: Iterable[Reading]) -> ReadingReceipt:
         """Return once the readings are durable. Safe to repeat after a NodeError."""

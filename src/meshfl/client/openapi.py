@@ -40,6 +40,10 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
         "Return at most this many: the newest versions, or the next changes",
         {"type": "integer", "minimum": 0},
     ),
+    "min_probability": (
+        "Return the devices with at least this overload probability",
+        {"type": "number", "minimum": 0, "maximum": 1, "default": schema.DEFAULT_MIN_PROBABILITY},
+    ),
     "start": ("Sequence number of the first change", {"type": "integer", "minimum": 0}),
     "cluster_id": ("Return only the versions of this cluster", {"type": "string"}),
     "index": ("Index of the device; required unless it is on this node", INDEX_SCHEMA),
@@ -69,6 +73,12 @@ POST_ERRORS = {
 }
 OPERATIONS = (
     Operation("getFleet", "/v1/fleet", "The newest epoch known here", schema.FleetInfo),
+    Operation(
+        "listAccuracy",
+        "/v1/accuracy",
+        "The clusters' accuracy in the last week, or since the node's start; the oldest first",
+        list[schema.AccuracyReport],
+    ),
     Operation(
         "getSummary",
         "/v1/summary",
@@ -106,6 +116,14 @@ OPERATIONS = (
         "/v1/forecasts",
         "The forecast of each device of the node that has a reading",
         list[schema.Forecast],
+    ),
+    Operation(
+        "listOverloads",
+        "/v1/overloads",
+        "The devices of the node that will probably exceed their rating within the horizon",
+        schema.NodeOverloads,
+        {503: "The node's ratings.json is invalid"},
+        query=("min_probability",),
     ),
     Operation(
         "postReadings",

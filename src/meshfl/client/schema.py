@@ -12,6 +12,8 @@ from meshfl.protocol.health import Cause
 from meshfl.protocol.status import State
 
 Timestamp = Annotated[datetime, Meta(tz=True)]
+Probability = Annotated[float, Meta(ge=0, le=1)]
+DEFAULT_MIN_PROBABILITY = 0.5
 LookupStatus = Literal["pending", "found", "unreachable"]
 
 
@@ -97,6 +99,9 @@ class Forecast(Struct, frozen=True):
 
     `load_kw` is the mean, so forecasts can be summed. `median_kw`, `lower_kw` and `upper_kw` are
     the 50%, 10% and 90% quantiles. `stale_reason` is null unless `stale`.
+
+    `peak_kw` and `peak_upper_kw` are the 50% and 90% quantiles of the highest load of these steps.
+    `overload_probability` is that of import or export over `rating_kw`; null without a rating.
     """
 
     origin: Timestamp
@@ -110,6 +115,44 @@ class Forecast(Struct, frozen=True):
     lower_kw: list[float]
     upper_kw: list[float]
     stale_reason: str | None
+    # Only a node of release 0.4.0 or earlier omits the peaks.
+    peak_kw: float | None = None
+    peak_upper_kw: float | None = None
+    rating_kw: float | None = None
+    overload_probability: float | None = None
+
+
+class Overload(Struct, frozen=True):
+    """A device's risk of an overload. Fields that a Forecast has mean the same.
+
+    `timestamp` starts the step whose interval is furthest from 0, and `direction` is its sign.
+    The peaks are those of the signed load, so they do not show an overload by export.
+    """
+
+    device_id: str
+    overload_probability: float
+    rating_kw: float
+    peak_kw: float
+    peak_upper_kw: float
+    direction: Literal["import", "export"]
+    timestamp: Timestamp
+    origin: Timestamp
+    stale: bool
+    stale_reason: str | None
+
+
+class NodeOverloads(Struct, frozen=True):
+    """The likely overloads among a node's devices, in no fixed order.
+
+    `rated_count` devices have a rating, `assessed_count` of them a forecast, and `stale_count` of
+    those a stale one. A horizon starts at the end of its device's newest reading.
+    """
+
+    overloads: list[Overload]
+    horizon_seconds: int
+    rated_count: int
+    assessed_count: int
+    stale_count: int
 
 
 class Reading(Struct, frozen=True, forbid_unknown_fields=True):
@@ -185,6 +228,29 @@ class Relay(Struct, frozen=True):
     bytes_per_round: int
 
 
+class ClusterAccuracy(Struct, frozen=True):
+    """Means over `device_count` sampled members, of the forecasts for their newest day of readings.
+
+    Errors are mean absolute errors over a device's mean absolute load: of `median_kw`, and of
+    repeating the origin's reading. `bias` is `load_kw` minus the reading, in that unit. `coverage`
+    is the share of the readings between `lower_kw` and `upper_kw`.
+    """
+
+    cluster_id: str
+    device_count: int
+    served_error: float
+    persistence_error: float
+    bias: float
+    coverage: float
+
+
+class AccuracyReport(Struct, frozen=True):
+    """The accuracy that reached a node at `timestamp`, by its clock."""
+
+    timestamp: Timestamp
+    clusters: list[ClusterAccuracy]
+
+
 class FleetHealth(Struct, frozen=True):
     """Device counts of the whole fleet, merged over the mesh in the round after `epoch`.
 
@@ -210,6 +276,8 @@ class FleetHealth(Struct, frozen=True):
     release_counts: dict[str, int] = {}
     # Up to 5 nodes that have tried to connect with a revoked key in the last day.
     revoked_peers: list[str] = []
+    # The clusters in which at least 3 devices have a score.
+    accuracy: list[ClusterAccuracy] = []
 
 
 class FleetInfo(Struct, frozen=True):

@@ -10,9 +10,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.client.alarms import list_alarms, list_notices
-from meshfl.client.node import NodeError
-from meshfl.client.schema import DeviceLookup, FleetInfo, NodeSummary
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.schema import DeviceLookup, FleetInfo, Forecast, NodeSummary
 from meshfl.client.status import FleetStatus
+from meshfl.dashboard.accuracy import AccuracyTracker, ErrorPoint
 from meshfl.dashboard.clusters import ClusterDetails, ClusterTracker
 from meshfl.dashboard.devices import STATES, DeviceTable, DeviceView, has_current_device
 from meshfl.dashboard.inventory import Inventory
@@ -33,6 +34,7 @@ class Snapshot(Struct, frozen=True):
     # The last known epoch, which outlasts `status.fleet` when no node responds.
     fleet: FleetInfo | None
     details: dict[str, ClusterDetails]
+    errors: dict[str, list[ErrorPoint]]
     busiest_devices: list[DeviceView]
     mean_sent_bytes: float
     traffic_period_seconds: float
@@ -46,6 +48,11 @@ class Snapshot(Struct, frozen=True):
     pending_seconds: float = 0.0
 
 
+class ForecastResult(Struct, frozen=True):
+    forecast: Forecast | None
+    error: str | None = None
+
+
 class FleetMonitor:
     """Sends requests only while a page asks for snapshots. State changes on the event loop."""
 
@@ -57,6 +64,9 @@ class FleetMonitor:
         self._table_id = secrets.token_hex(8)
         self._fleet: FleetInfo | None = None
         self._clusters = ClusterTracker()
+        self._accuracy = AccuracyTracker()
+        # The nodes that responded to the last poll, by their own names.
+        self._nodes: dict[str, NodeClient] = {}
         self._snapshot: Snapshot | None = None
         self._poll: asyncio.Task[None] | None = None
         self._poll_start_time = self._expiry_time = -math.inf
@@ -91,6 +101,17 @@ class FleetMonitor:
             self._lookup = device_id, poll
         return lookup
 
+    async def fetch_forecast(self, node_name: str, device_id: str) -> ForecastResult:
+        """Only the device's own node has its forecast, which never crosses the mesh."""
+        if (node := self._nodes.get(node_name)) is None:
+            return ForecastResult(None, f"{node_name} does not respond")
+        try:
+            return ForecastResult(await asyncio.to_thread(node.get_forecast, device_id))
+        except NodeError as error:
+            return ForecastResult(None, error.cause)
+        except InputError as error:
+            return ForecastResult(None, str(error))
+
     async def _update_snapshot(self) -> None:
         try:
             status, summaries = await asyncio.to_thread(self._poll_nodes)
@@ -110,6 +131,7 @@ class FleetMonitor:
             notices=list_notices(self._fleet) if self._fleet else [],
             fleet=self._fleet,
             details=self._clusters.details,
+            errors=self._accuracy.errors,
             busiest_devices=devices.list_busiest(BUSIEST_DEVICE_COUNT),
             mean_sent_bytes=devices.mean_sent_bytes,
             traffic_period_seconds=devices.traffic_period_seconds,
@@ -126,6 +148,7 @@ class FleetMonitor:
         summaries = self._inventory.client.get_summaries(with_devices=True)
         status = self._inventory.client.get_status(summaries)
         if status.fleet is None:
+            self._nodes = {}
             return status, []
         current = {
             node: summary
@@ -135,4 +158,6 @@ class FleetMonitor:
         # A cluster whose members are all revoked stays in the epochs until the next partition.
         fleet = replace(status.fleet, clusters=[c for c in status.fleet.clusters if c.member_count])
         self._clusters.update_details(fleet, {**current})
+        self._accuracy.update_errors(fleet, current)
+        self._nodes = {summary.name: node for node, summary in current.items()}
         return replace(status, fleet=fleet), list(current.values())

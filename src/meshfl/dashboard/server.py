@@ -67,6 +67,12 @@ async def poll_device(request: web.Request) -> web.Response:
     return build_json_response(await request.app[MONITOR].poll_device(request.query.get("id", "")))
 
 
+@routes.get("/api/forecast")
+async def get_forecast(request: web.Request) -> web.Response:
+    node_name, device_id = (request.query.get(name, "") for name in ("node", "id"))
+    return build_json_response(await request.app[MONITOR].fetch_forecast(node_name, device_id))
+
+
 @routes.get("/api/rows/{row:[0-9]{1,9}}")
 async def get_row(request: web.Request) -> web.Response:
     devices = request.app[MONITOR].devices

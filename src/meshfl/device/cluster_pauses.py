@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from meshfl.consensus.majority import count_required_members, lacks_majority
 from meshfl.membership.locks import Lock, get_lock
+from meshfl.protocol.accuracy import drop_small_rows
 from meshfl.protocol.health import (
     STATES,
     Cause,
@@ -65,4 +66,7 @@ def resolve_health(
         cause: Cause = "waiting" if state != "paused" else "none" if is_frozen else "paused"
         return override_state(group.health, state, cause)
 
-    return merge_health(list(map(resolve_group, groups))) if groups else None
+    if not groups:
+        return None
+    total = merge_health(list(map(resolve_group, groups)))
+    return replace(total, accuracy=drop_small_rows(total.accuracy))

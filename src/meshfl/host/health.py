@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from meshfl.host.accuracy import AccuracyPanel
 from meshfl.protocol import levels
 from meshfl.protocol.failed_proposer import FailedProposer
 from meshfl.protocol.health import CAUSES, STATES, Cause, DeviceProblem, Health, HealthGroup
@@ -26,6 +27,8 @@ class HealthReport(NamedTuple):
     health: Health
     epoch_number: int
     arrival_time: float
+    # By cluster index in that epoch. Empty if no device of the host has answered under it.
+    cluster_ids: tuple[str, ...] = ()
 
 
 def select_cause(status: DeviceStatus, stale_causes: Collection[str]) -> Cause:
@@ -42,6 +45,9 @@ def select_cause(status: DeviceStatus, stale_causes: Collection[str]) -> Cause:
 class HostHealth:
     def __init__(self, get_status: Callable[[int], DeviceStatus | None]) -> None:
         self.newest_report: HealthReport | None = None
+        self.accuracy_panel = AccuracyPanel()
+        # The number and the cluster identifiers of the newest head of an assessment.
+        self._assessed_head: tuple[int, tuple[str, ...]] = -1, ()
         # The round interval of the newest collect wave; None before the first.
         self.proposer_interval_seconds: float | None = None
         # Takes a device's index and status. A driver with a wall clock also checks the readings.
@@ -64,6 +70,11 @@ class HostHealth:
         self.is_halted: bool | None = None
         self.max_valid_version: int | None = None
 
+    def record_report(self, health: Health, epoch_number: int, now: float) -> None:
+        number, cluster_ids = self._assessed_head
+        cluster_ids = cluster_ids if number == epoch_number else ()
+        self.newest_report = HealthReport(health, epoch_number, now, cluster_ids)
+
     def count_forked_devices(self) -> int:
         return max(len(self._forked_devices), int(self.has_duplicate()))
 
@@ -82,6 +93,8 @@ class HostHealth:
     ) -> HealthGroup:
         status = self._get_status(spec.index)
         assert status is not None
+        if head.number > self._assessed_head[0]:
+            self._assessed_head = head.number, tuple(head.cluster_indexes)
         lag_rounds, serving = 0, status.serving
         if serving is not None and serving.cluster_id in head.cluster_indexes:
             entry = head.record.clusters[head.cluster_indexes[serving.cluster_id]]
@@ -121,5 +134,6 @@ class HostHealth:
             ((epoch_bytes, spec.device_id),) if is_relay and epoch_bytes else (),
             _OWN_RELEASE_COUNTS,
             self.revoked_peers,
+            self.accuracy_panel.report_device(spec.index, status, head),
         )
         return HealthGroup(health, pending)

@@ -57,6 +57,7 @@ def estimate_peaks(
     """
     readings = round_readings(values)
     remove_error_codes(readings)
+    remove_error_codes(readings)
     readings = round_coarsely(readings) if is_new else readings
     levels = _estimate_correlation_levels(readings, count_slots(step_seconds))
     if is_repeat is not None:

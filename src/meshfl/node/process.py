@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.node import huge_pages
+from meshfl.node.accuracy import AccuracyMonitor
 from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
@@ -149,6 +150,7 @@ async def _serve(
             tasks.append(asyncio.create_task(huge_pages.collapse_heap(has_started)))
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
+            tasks.append(asyncio.create_task(AccuracyMonitor(node.host, node.forecasting).run()))
         if node.transport.suspension:
             tasks.append(asyncio.create_task(monitor_speed(node.driver, node.transport.suspension)))
         stop_conditions = [*mesh_tasks, *tasks, node.stopped]

@@ -16,10 +16,10 @@ logger = logging.getLogger(__name__)
 
 
 class RatingsFile:
-    def __init__(self, config_path: Path) -> None:
+    def __init__(self, node_directory: Path) -> None:
         # Why the file is ignored.
         self.problem: str | None = None
-        self._path = config_path.with_name(RATINGS_FILE)
+        self._path = node_directory / RATINGS_FILE
         self._file_version: tuple[int, int, int] | None = None
         self._ratings_kw: dict[str, float] = {}
 

@@ -1,7 +1,8 @@
 """The health of a set of devices, in a bounded size.
 
 A collect wave merges it up the tree, and the propose wave brings the total to every device. It
-holds counts and identifiers, never a reading or a forecast, and no protocol decision reads it.
+holds counts, identifiers and scale-free errors, never a reading or a forecast, and no protocol
+decision reads it.
 """
 
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from typing import Annotated, Literal, get_args
 from msgspec import Meta, field
 from msgspec.structs import replace
 
+from meshfl.protocol.accuracy import MAX_ACCURACY_BYTES, merge_accuracy
 from meshfl.protocol.status import State
 from meshfl.protocol.wire import ClusterIndex, Count, WireStruct
 
@@ -70,6 +72,8 @@ class Health(WireStruct, frozen=True):
     )
     # The first names of the nodes that have recently tried to connect with a revoked certificate.
     revoked_peers: Annotated[tuple[str, ...], Meta(max_length=MAX_REVOKED_PEER_COUNT)] = ()
+    # The rows of protocol.accuracy, by the cluster indexes of the wave's head.
+    accuracy: Annotated[bytes, Meta(max_length=MAX_ACCURACY_BYTES)] = b""
 
 
 class HealthGroup(WireStruct, frozen=True):
@@ -94,6 +98,7 @@ def merge_health(parts: Sequence[Health]) -> Health:
         tuple(nlargest(MAX_RELAY_COUNT, [relay for part in parts for relay in part.relays])),
         _merge_release_counts(parts),
         tuple(sorted(revoked_peers)[:MAX_REVOKED_PEER_COUNT]),
+        merge_accuracy([part.accuracy for part in parts]),
     )
 
 

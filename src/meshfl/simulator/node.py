@@ -22,6 +22,7 @@ from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback, Recorder
 from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
 from meshfl.protocol import history
+from meshfl.protocol.accuracy import Score
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.channel import Channel
 from meshfl.simulator.connections import Connections
@@ -230,7 +231,7 @@ class SimulatedNode:
         field_links: FieldLinkOptions | None,
         record: RecordCallback,
     ) -> Host:
-        return Host(
+        host = Host(
             self._plan.settings,
             list(self._specs.values()),
             failure_domain=self._plan.placement.failure_domains[self.number],
@@ -246,6 +247,9 @@ class SimulatedNode:
             record=record,
             capture=self._capture.write_message if self._capture else None,
         )
+        # No client reads a simulated score, and every score takes the same bytes.
+        host.health.accuracy_panel.default_score = Score(0, 0, 0, 0)
+        return host
 
     def _stop_process(self, mode: StopMode) -> None:
         process, self.process, self._stop_time = self.process, None, None

@@ -1,6 +1,7 @@
 // Polls the dashboard server and connects the controls to the map.
 
 import { computeColors } from "./colors.js";
+import { renderAccuracy, renderForecast } from "./forecasts.js";
 import { DeviceMap } from "./map.js";
 import {
   describeMissingDevice,
@@ -26,6 +27,8 @@ let columns = null;
 let selectedRow = null;
 // Only the response to the newest selection is shown.
 let selectionCount = 0;
+// The `selectionCount` whose forecast is being fetched, or null.
+let pendingForecast = null;
 
 async function fetchResource(path) {
   const response = await fetch(`api/${path}`, {
@@ -53,6 +56,24 @@ function clearSelection(text) {
   selectedRow = null;
   map.selectRow(null, false);
   setContent("selection", text);
+  renderForecast(null);
+}
+
+// No poll awaits this, since a stalled node answers only after its timeout.
+async function refreshForecast({ device_id, node, state }) {
+  if (!node || ["unknown", "removed"].includes(state)) return renderForecast(null);
+  if (pendingForecast === selectionCount) return;
+  const expectedCount = (pendingForecast = selectionCount);
+  const path = `forecast?${new URLSearchParams({ node, id: device_id })}`;
+  const result = await fetchResource(path).catch((error) => ({ error: describeError(error) }));
+  if (selectionCount !== expectedCount) return;
+  pendingForecast = null;
+  renderForecast(result);
+}
+
+function showDevice(device) {
+  renderSelection(device);
+  refreshForecast(device);
 }
 
 // Returns null if the mesh cannot be asked for this ID, or after another selection.
@@ -83,14 +104,14 @@ async function selectDevice(path, searchedId = null) {
     if (lookup) return renderLookup(deviceId, lookup);
   }
   selectedRow = device?.row ?? null;
-  if (device) renderSelection(device);
+  if (device) showDevice(device);
   else setContent("selection", describeMissingDevice(snapshot));
 }
 
 async function refreshSelection() {
   if (selectedRow === null) return;
   const device = await fetchResource(`rows/${selectedRow}`);
-  if (device?.row === selectedRow) renderSelection(device);
+  if (device?.row === selectedRow) showDevice(device);
 }
 
 function updateColors() {
@@ -129,6 +150,7 @@ async function refreshPage() {
     [snapshot, columns] = [newest, newestColumns];
     updateColors();
     renderPanels(snapshot);
+    renderAccuracy(snapshot);
     await refreshSelection();
     const pollTime = new Date(1000 * snapshot.poll_unix_seconds);
     setContent("updated", `Updated ${pollTime.toLocaleTimeString()}`);

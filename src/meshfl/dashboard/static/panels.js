@@ -20,7 +20,7 @@ function formatNames(names, limit) {
   return names.slice(0, limit).join(", ") + suffix || null;
 }
 
-function createElement(tag, properties, ...children) {
+export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children.map((child) => child ?? "–"));
   return element;
@@ -30,7 +30,7 @@ export function setContent(id, ...children) {
   document.getElementById(id).replaceChildren(...children);
 }
 
-function renderTable(id, headers, rows, emptyText) {
+export function renderTable(id, headers, rows, emptyText) {
   const createRow = (tag, cells) =>
     createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   const table = createElement("table", {}, createRow("th", headers));
@@ -43,13 +43,13 @@ const createLabel = (...children) => createElement("span", { className: "label" 
 const createLines = (...lines) =>
   createElement("div", {}, ...lines.map((line) => createElement("div", {}, line)));
 
-function createColorLabel(color, text) {
+export function createColorLabel(color, text) {
   const swatch = createElement("span", { className: "swatch" });
   swatch.style.background = `#${color.toString(16).padStart(6, "0")}`;
   return createLabel(swatch, text);
 }
 
-const markProblem = (text, isProblem) =>
+export const markProblem = (text, isProblem) =>
   createElement("span", { className: isProblem ? "problem" : "" }, text);
 
 function createStateCounts(counts) {

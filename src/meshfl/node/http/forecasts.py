@@ -1,8 +1,9 @@
-"""The HTTP handlers that serve forecasts."""
+"""The HTTP handlers that serve forecasts and overloads."""
 
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
@@ -15,9 +16,17 @@ from meshfl.learning.serving import Forecast
 from meshfl.learning.stages import Result, Stages
 from meshfl.node.assembly import Node
 from meshfl.node.http import views
-from meshfl.node.http.requests import DEVICE_PATH, build_json, find_device, get_forecasting
+from meshfl.node.http.overloads import OverloadQuery, OverloadSelector
+from meshfl.node.http.requests import (
+    DEVICE_PATH,
+    build_json,
+    find_device,
+    get_forecasting,
+    parse_query,
+)
 from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.paced_workload import PacedWorkload
+from meshfl.node.ratings import RatingsFile
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 
@@ -31,11 +40,13 @@ MIN_TURN_SECONDS = 0.003
 MAX_BATCH_SIZE = 96
 
 _Devices = list[tuple[DeviceSpec, DeviceStatus]]
+_Groups = dict[tuple[PacedWorkload, bytes | None], _Devices]
 
 
 class ForecastHandlers:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._ratings = RatingsFile(node.credentials.directory)
         # Only one batch of all listings is in memory at a time.
         self._batch_lock = asyncio.Lock()
 
@@ -43,6 +54,7 @@ class ForecastHandlers:
         return [
             web.get(f"{DEVICE_PATH}/forecast", self._get_forecast),
             web.get("/v1/forecasts", self._list_forecasts, allow_head=False),
+            web.get("/v1/overloads", self._list_overloads, allow_head=False),
         ]
 
     async def _get_forecast(self, request: web.Request) -> web.Response:
@@ -63,31 +75,68 @@ class ForecastHandlers:
         with suppress(ConnectionError):
             await response.prepare(request)
             await response.write(b"[")
-            separator, batch_size = b"", 1
-            for (workload, model), pending in (await self._group_devices()).items():
-                while batch := pending[:batch_size]:
-                    del pending[:batch_size]
-                    task = asyncio.create_task(self._forecast_batch(batch, workload, model))
-                    bodies, stage_seconds = await _send_keepalives(response, task)
-                    growth = min(MAX_STAGE_SECONDS / stage_seconds, 2)
-                    batch_size = min(max(round(batch_size * growth), 1), MAX_BATCH_SIZE)
-                    if bodies:
-                        await response.write(separator + msgspec.json.encode(bodies)[1:-1])
-                        separator = b","
+            await self._stream_elements(response, await self._group_devices(), list)
             await response.write_eof(b"]")
         return response
 
-    async def _group_devices(self) -> dict[tuple[PacedWorkload, bytes | None], _Devices]:
-        """Return the devices by their model.
+    async def _list_overloads(self, request: web.Request) -> web.StreamResponse:
+        """Stream a schema.NodeOverloads, whose counts follow its array."""
+        get_forecasting(self._node)
+        selector = OverloadSelector(parse_query(request, OverloadQuery).min_probability)
+        ratings_kw = self._ratings.load_ratings()
+        if self._ratings.problem:
+            raise web.HTTPServiceUnavailable(text=self._ratings.problem)
+        response = web.StreamResponse(headers={"Content-Type": "application/json"})
+        with suppress(ConnectionError):
+            await response.prepare(request)
+            await response.write(b'{"overloads":[')
+            settings = self._node.host.settings
+            groups = await self._group_devices(ratings_kw)
+            rated_count = sum(map(len, groups.values()))
+            await self._stream_elements(response, groups, selector.select_overloads)
+            counts = {
+                "horizon_seconds": settings.horizon * settings.step_seconds,
+                "rated_count": rated_count,
+                "assessed_count": selector.assessed_count,
+                "stale_count": selector.stale_count,
+            }
+            await response.write_eof(b"]," + msgspec.json.encode(counts)[1:])
+        return response
+
+    async def _stream_elements(
+        self,
+        response: web.StreamResponse,
+        groups: _Groups,
+        convert_batch: Callable[[list[schema.Forecast]], Sequence[object]],
+    ) -> None:
+        """Write the converted forecasts of `groups` as the elements of a JSON array."""
+        separator, batch_size = b"", 1
+        for (workload, model), pending in groups.items():
+            while batch := pending[:batch_size]:
+                del pending[:batch_size]
+                task = asyncio.create_task(self._forecast_batch(batch, workload, model))
+                bodies, stage_seconds = await _send_keepalives(response, task)
+                growth = min(MAX_STAGE_SECONDS / stage_seconds, 2)
+                batch_size = min(max(round(batch_size * growth), 1), MAX_BATCH_SIZE)
+                if elements := convert_batch(bodies):
+                    await response.write(separator + msgspec.json.encode(elements)[1:-1])
+                    separator = b","
+                else:
+                    # Quick batches without an element would otherwise leave the client in silence.
+                    await response.write(b" ")
+
+    async def _group_devices(self, device_ids: Container[str] | None = None) -> _Groups:
+        """Return the devices by their model. The default is all devices.
 
         A new horizon or model replaces the workload, so each model stays with one that decodes it.
         """
-        groups: defaultdict[tuple[PacedWorkload, bytes | None], _Devices] = defaultdict(list)
+        groups: _Groups = defaultdict(list)
         async for specs in views.iterate_device_pages(self._node):
             workload = get_forecasting(self._node).workload
             for spec in specs:
-                status = self._node.get_status(spec)
-                groups[workload, _select_model(status)].append((spec, status))
+                if device_ids is None or spec.device_id in device_ids:
+                    status = self._node.get_status(spec)
+                    groups[workload, _select_model(status)].append((spec, status))
         return groups
 
     async def _forecast_batch(
@@ -125,6 +174,7 @@ class ForecastHandlers:
     ) -> schema.Forecast:
         sensor = get_forecasting(self._node).workload.get_sensor_status(spec.index)
         causes = find_stale_causes(status, sensor, self._node.config.settings, time.time())
+        rating_kw = self._ratings.load_ratings().get(spec.device_id)
         return schema.Forecast(
             origin=_convert_timestamp(forecast.origin),
             timestamps=list(map(_convert_timestamp, forecast.timestamps)),
@@ -137,6 +187,11 @@ class ForecastHandlers:
             lower_kw=forecast.lower_kw,
             upper_kw=forecast.upper_kw,
             stale_reason="; ".join(causes.values()) or None,
+            peak_kw=forecast.peak.median_kw,
+            peak_upper_kw=forecast.peak.upper_kw,
+            rating_kw=rating_kw,
+            overload_probability=rating_kw
+            and forecast.peak.compute_overload_probability(rating_kw),
         )
 
 

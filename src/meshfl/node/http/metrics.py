@@ -21,6 +21,12 @@ from meshfl.protocol.status import State
 # The inspection of sensors lets the node run after this time. It takes no turn at the request gate,
 # where a scrape of a busy node would exceed Prometheus's timeout.
 MAX_SLICE_SECONDS = 0.05
+ACCURACY_DESCRIPTIONS = {
+    "served_error": "Mean absolute error of the newest day's forecasts, over the mean load.",
+    "persistence_error": "The same for repeating the last reading.",
+    "bias": "Mean of the forecast minus the reading, over the mean load.",
+    "coverage": "Share of the readings within the 80% interval.",
+}
 
 
 class NodeCollector(Collector):
@@ -69,6 +75,9 @@ class NodeCollector(Collector):
         yield _build_gauge("fleet_release_devices", "The same by release.", "release", releases)
         relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)
         yield GaugeMetricFamily("meshfl_fleet_busiest_relay_bytes", "Sent per round.", relay_bytes)
+        for name, description in ACCURACY_DESCRIPTIONS.items():
+            samples = {row.cluster_id: getattr(row, name) for row in health.accuracy}
+            yield _build_gauge(f"cluster_{name}", description, "cluster_id", samples)
 
     def _collect_counters(self) -> Iterator[Metric]:
         node, host = self._node, self._node.host.counters

@@ -14,6 +14,7 @@ from meshfl.client import schema
 from meshfl.clustering.partition import decode_partition, decode_record, has_former_clusters
 from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.member_entries import count_serving_members
+from meshfl.node.accuracy_history import describe_accuracy
 from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.storage.export import describe_version
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
@@ -96,9 +97,9 @@ def describe_disk_problem(node: Node) -> str | None:
 
 
 def build_fleet_health(node: Node) -> schema.FleetHealth | None:
-    if node.host.health.newest_report is None:
+    if (report := node.host.health.newest_report) is None:
         return None
-    health, epoch_number, arrival_time = node.host.health.newest_report
+    health, epoch_number, arrival_time, _ = report
     counts = dict(zip(COUNT_NAMES, health.counts, strict=True))
     state_counts = {state: counts[state] for state in STATES}
     return schema.FleetHealth(
@@ -126,6 +127,7 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
         failed_proposer_count=counts["failed_proposer"],
         release_counts=health.release_counts,
         revoked_peers=list(health.revoked_peers),
+        accuracy=describe_accuracy(report),
         busiest_relays=[schema.Relay(name, byte_count) for byte_count, name in health.relays],
     )
 

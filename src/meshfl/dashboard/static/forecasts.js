@@ -1,0 +1,91 @@
+// The clusters' live accuracy, and the forecast of the selected device.
+
+import { createChart, createForecastChart } from "./chart.js";
+import { getClusterColor } from "./colors.js";
+import { createColorLabel, createElement, markProblem, renderTable, setContent } from "./panels.js";
+
+// As in the alert rules of deploy/forecast_alerts.yml.
+const DEGRADED_RATIO = 2;
+const MIN_COVERAGE = 0.5;
+
+const formatPercent = (share, digits = 1) => `${(100 * share).toFixed(digits)}%`;
+const formatLoad = (load) => `${load.toLocaleString("en", { maximumSignificantDigits: 4 })} kW`;
+const formatTime = (unixSeconds) =>
+  new Date(1000 * unixSeconds).toLocaleString([], {
+    month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", hourCycle: "h23",
+  });
+
+// A score stands until the next one, so the newest extends to `endSeconds`.
+function createErrorChart(points, endSeconds) {
+  if (!points.length) return null;
+  const extended = [...points, [Math.max(endSeconds, points.at(-1)[0]), ...points.at(-1).slice(1)]];
+  return createChart(
+    [1, 2].map((column) => extended.map((point) => [point[0], point[column]])),
+    { range: [extended[0][0], extended.at(-1)[0]], format: formatTime },
+    { range: [0, Math.max(...points.flatMap((point) => point.slice(1)))], format: formatPercent },
+    "Mean absolute error, as a share of the mean load. Solid: served. Dashed: the last reading.",
+    300,
+  );
+}
+
+export function renderAccuracy(snapshot) {
+  const { fleet, health_outdated } = snapshot.status;
+  const isKnown = fleet && !health_outdated;
+  const rows = ((isKnown && fleet.health?.accuracy) || []).map((row) => {
+    const points = snapshot.errors[row.cluster_id] ?? [];
+    const errors = points.map((point) => point[1]).sort((first, second) => first - second);
+    const isDegraded = row.served_error > DEGRADED_RATIO * Math.max(errors[errors.length >> 2], 0.01);
+    return [
+      createColorLabel(getClusterColor(snapshot, row.cluster_id), row.cluster_id),
+      createErrorChart(points, snapshot.poll_unix_seconds),
+      markProblem(formatPercent(row.served_error), isDegraded),
+      `${row.bias > 0 ? "+" : ""}${formatPercent(row.bias)}`,
+      markProblem(formatPercent(row.coverage, 0), row.coverage < MIN_COVERAGE),
+      row.device_count,
+    ];
+  });
+  const headers = ["Cluster", "Error (last reading dashed)", "Error", "Bias", "Coverage", "Devices"];
+  const emptyText = isKnown
+    ? "A cluster appears once 3 of its devices have scored a day of forecasts."
+    : "Unknown: the fleet's health is outdated.";
+  renderTable("accuracy", headers, rows, emptyText);
+}
+
+// `result` has a `forecast` or an `error`. Null clears the panel.
+export function renderForecast(result) {
+  if (!result) return setContent("forecast");
+  const { forecast, error } = result;
+  if (!forecast) return setContent("forecast", createElement("p", {}, `No forecast: ${error}`));
+  const { peak_kw, peak_upper_kw, rating_kw, overload_probability } = forecast;
+  const times = forecast.timestamps.map((text) => Date.parse(text) / 1000);
+  const stepSeconds = times[0] - Date.parse(forecast.origin) / 1000;
+  // Each load is the mean of the step that starts at its timestamp.
+  const listPoints = (loads) =>
+    loads.flatMap((load, lead) => [[times[lead], load], [times[lead] + stepSeconds, load]]);
+  const lowest = Math.min(...forecast.lower_kw);
+  const levels = [
+    [peak_kw, "peak"],
+    [peak_upper_kw, "peak-upper"],
+    [rating_kw, "rating"],
+    [lowest < 0 && rating_kw ? -rating_kw : null, "rating"],
+  ].filter(([load]) => load !== null);
+  const loads = [0, lowest, ...forecast.upper_kw, ...forecast.load_kw, ...levels.map(([load]) => load)];
+  const chart = createForecastChart(
+    [forecast.load_kw, forecast.lower_kw, forecast.upper_kw].map(listPoints),
+    levels,
+    { range: [times[0], times.at(-1) + stepSeconds], format: formatTime },
+    { range: [Math.min(...loads), Math.max(...loads)], format: formatLoad },
+  );
+  const createKey = (className, text) => createElement("span", { className: `key ${className}` }, text);
+  const keys = [
+    createKey("load", `expected load (${forecast.source} model)`),
+    createKey("interval", "80% interval"),
+    peak_kw !== null && createKey("peak", `peak ${formatLoad(peak_kw)}`),
+    peak_kw !== null && createKey("peak-upper", `peak at 90% ${formatLoad(peak_upper_kw)}`),
+    rating_kw === null ? createElement("span", {}, "no rating") : createKey("rating", `rating ${formatLoad(rating_kw)}`),
+    rating_kw !== null &&
+      markProblem(`overload probability ${formatPercent(overload_probability, 0)}`, overload_probability >= 0.5),
+    forecast.stale && markProblem(`stale: ${forecast.stale_reason}`, true),
+  ];
+  setContent("forecast", chart, createElement("p", {}, ...keys.filter(Boolean)));
+}

@@ -1,0 +1,74 @@
+"""Computes the scores that a node's devices report, outside the rounds."""
+
+import asyncio
+import time
+from datetime import UTC, datetime
+from functools import partial
+
+from meshfl.errors import CorruptStoreError, MeshflError
+from meshfl.host.host import Host
+from meshfl.learning.live_accuracy import score_forecasts, select_readings
+from meshfl.node.forecasting import Forecasting
+from meshfl.protocol.accuracy import Score
+from meshfl.protocol.settings import FleetSettings
+
+POLL_SECONDS = 1.0
+# Scoring takes at most this share of a node's time, in steps of one forecast.
+MAX_TIME_SHARE = 0.05
+
+
+class AccuracyMonitor:
+    def __init__(self, host: Host, forecasting: Forecasting) -> None:
+        self._host, self._forecasting = host, forecasting
+        # By device index, the readings and the settings of its score.
+        self._score_keys: dict[int, tuple[int, FleetSettings]] = {}
+
+    async def run(self) -> None:
+        health, panel = self._host.health, self._host.health.accuracy_panel
+        while True:
+            self._forecasting.accuracy_history.add_report(health.newest_report, datetime.now(UTC))
+            if not panel.requests:
+                await asyncio.sleep(POLL_SECONDS)
+                continue
+            index = next(iter(panel.requests))
+            score = None
+            try:
+                score = await self._score_device(index)
+            except CorruptStoreError:
+                raise
+            except (MeshflError, OSError):
+                # The next request repeats a failed read.
+                pass
+            del panel.requests[index]
+            panel.scores.pop(index, None)
+            if score:
+                panel.scores[index] = score
+
+    async def _score_device(self, index: int) -> Score | None:
+        """Equal readings keep their score. Scores of several models would reveal more of them."""
+        host, forecasting = self._host, self._forecasting
+        await asyncio.sleep(0)
+        status = host.get_status(index) if index in host.specs else None
+        if status is None or status.served_model is None:
+            return None
+        settings, workload = host.settings, forecasting.workload
+        history = forecasting.buffer.build_repeated_window(index).series
+        if (readings := select_readings(history, settings.step_seconds)) is None:
+            return None
+        key = readings.compute_hash(), settings
+        score = host.health.accuracy_panel.scores.get(index)
+        if score and self._score_keys.get(index) == key:
+            return score
+        self._score_keys[index] = key
+        replay_forecast = partial(workload.replay_forecast, index, model=status.served_model)
+        stages = score_forecasts(readings, settings.horizon, replay_forecast)
+        while index in host.specs:
+            start_time = time.thread_time()
+            try:
+                next(stages)
+            except StopIteration as stop:
+                result: Score | None = stop.value
+                return result
+            finally:
+                await asyncio.sleep((time.thread_time() - start_time) * (1 / MAX_TIME_SHARE - 1))
+        return None

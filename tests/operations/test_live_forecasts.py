@@ -1,0 +1,116 @@
+"""Live accuracy on real nodes, its alerts, and the dashboard's charts of forecasts in Chromium."""
+
+import json
+import shutil
+import subprocess
+from datetime import timedelta
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from meshfl.client.schema import Reading
+from meshfl.node.config import RATINGS_FILE
+from tests.operations.dashboard_page import get_text, open_dashboard, search_device, wait_for_text
+from tests.support.running_fleet import get_metric
+from tests.support.waiting import wait_until
+
+ALERTS_PATH = Path(__file__).parents[2] / "deploy" / "forecast_alerts.yml"
+# By class, the vertical coordinates of the first line with it. They grow downward.
+HEIGHTS_SCRIPT = """
+const lines = [...document.querySelectorAll(`#${arguments[0]} polyline`)].toReversed();
+const listHeights = (line) => [...line.points].map((point) => point.y);
+return Object.fromEntries(lines.map((line) => [line.classList[0], listHeights(line)]));
+"""
+
+
+def get_accuracy(client, device_count):
+    health = client.get_fleet().health
+    return (
+        next((r for r in health.accuracy if r.device_count == device_count), None)
+        if health
+        else None
+    )
+
+
+def post_noisy_day(client, random):
+    for forecast in client.list_forecasts():
+        loads = forecast.load_kw[0] * random.uniform(0, 3, 96)
+        times = (forecast.timestamps[0] + timedelta(minutes=15 * step) for step in range(96))
+        client.post_readings(forecast.device_id, map(Reading, times, loads.tolist()))
+
+
+def test_a_degradation_reaches_the_api_the_metrics_and_the_chart(browser, create_fleet):
+    fleet, random = create_fleet(6, 3), np.random.default_rng(0)
+    fleet.start_all()
+    clients = [fleet.get_client(node) for node in range(3)]
+    before = wait_until(lambda: get_accuracy(clients[0], 6))
+    assert 0 < before.served_error < 0.2 and before.coverage > 0.6
+    for client in clients:
+        post_noisy_day(client, random)
+
+    def find_degraded_accuracy():
+        row = get_accuracy(clients[0], 6)
+        return row if row and row.served_error > 4 * before.served_error else None
+
+    assert wait_until(find_degraded_accuracy).coverage < before.coverage
+    metric = get_metric(clients[0], "meshfl_cluster_served_error", cluster_id=before.cluster_id)
+    assert metric > 3 * before.served_error
+
+    # The page opens only now, so the earlier values come from the node's record.
+    with open_dashboard(browser, "--url", clients[0].url):
+
+        def has_rising_chart():
+            heights = browser.execute_script(HEIGHTS_SCRIPT, "accuracy")
+            errors = heights and heights["axes"][1] - np.array(heights["series-0"])
+            return heights and errors[-1] > 3 * errors[0] and "series-1" in heights
+
+        wait_until(has_rising_chart)
+        assert before.cluster_id in get_text(browser, "accuracy")
+    fleet.check_histories()
+
+
+def test_a_selected_device_shows_its_forecast_peak_and_rating(browser, create_fleet):
+    fleet = create_fleet(6, 3, "uniform", "stream", ("--horizon", 96))
+    fleet.start_all()
+    rated, unrated = fleet.get_client(1).list_forecasts()
+    rating_kw = round(0.5 * rated.peak_kw, 1)
+    (fleet.get_directory(1) / RATINGS_FILE).write_text(json.dumps({rated.device_id: rating_kw}))
+    with open_dashboard(browser, "--state", fleet.state):
+        search_device(browser, rated.device_id)
+        wait_for_text(browser, "forecast", "overload probability 100%")
+        assert f"rating {rating_kw:g} kW" in get_text(browser, "forecast")
+        assert "stale: " in get_text(browser, "forecast")
+        heights = browser.execute_script(HEIGHTS_SCRIPT, "forecast")
+        assert (len(heights["load"]), len(heights["interval"])) == (2 * 96, 4 * 96)
+        assert heights["peak-upper"][0] <= min(heights["interval"]) < min(heights["load"])
+        assert heights["peak-upper"][0] < heights["peak"][0] < heights["rating"][0]
+
+        search_device(browser, unrated.device_id)
+        wait_for_text(browser, "forecast", "no rating")
+        fleet.kill_nodes(1)
+        wait_for_text(browser, "forecast", "No forecast: ")
+        search_device(browser, "absent")
+        wait_until(lambda: not get_text(browser, "forecast"))
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")
+def test_the_alerts_name_only_the_degraded_cluster(tmp_path):
+    # Hourly samples: both errors alternate between two values, and one triples after 8 days.
+    days = {"c1": ["0.08 0.16"] * 120, "c2": ["0.08 0.16"] * 96 + ["0.24 0.48"] * 24}
+    coverages = {"c1": "0.8x239", "c2": "0.8x191 0.3x47"}
+    series = [
+        {"series": f'meshfl_cluster_{name}{{job="meshfl",cluster_id="{key}"}}', "values": values}
+        for key in days
+        for name, values in (("served_error", " ".join(days[key])), ("coverage", coverages[key]))
+    ]
+    expected = [{"labels": '{cluster_id="c2"}', "value": 2}]
+    query = 'count by (cluster_id) (ALERTS{alertstate="firing"})'
+    checks = [
+        {"expr": query, "eval_time": time, "exp_samples": samples}
+        for time, samples in (("12h", []), ("191h", []), ("220h", expected))
+    ]
+    test = {"interval": "1h", "input_series": series, "promql_expr_test": checks}
+    content = {"rule_files": [str(ALERTS_PATH)], "evaluation_interval": "1h", "tests": [test]}
+    (tmp_path / "test.yml").write_text(json.dumps(content))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
