@@ -124,6 +124,21 @@ def test_only_a_sample_trains_the_network_and_only_in_some_rounds():
     assert np.median(compact_sizes) < sizes[2] / 4
 
 
+def test_most_rounds_omit_the_output_layer():
+    workload = create_workload(create_buffer(generate_loads(8, days=5)))
+    aggregation, model = workload.aggregation, train_model(workload, range(8), 4)
+    output_rounds, sizes = [], []
+    for round_number in range(5, 21):
+        total = aggregation.merge_updates(workload.compute_updates(range(8), model, round_number))
+        aggregation.check_update(total)
+        sizes.append(len(aggregation.compact_update(total)))
+        head, model = model, aggregation.build_candidate(model, total)
+        old, new = (aggregation.decode_model(version)["output"] for version in (head, model))
+        output_rounds += [round_number] * (not np.array_equal(old, new))
+    assert output_rounds == sorted({5, 9, 13, 17} - {*list_adapter_rounds(workload, model)})
+    assert np.median(sizes) < 200
+
+
 def test_clusters_with_different_peaks_train_the_network_in_different_rounds():
     rounds = set()
     for peak_hour in (7, 12, 17):

@@ -8,6 +8,8 @@ import weakref
 import pytest
 
 from meshfl.protocol.records import open_model
+from meshfl.readings.buffer import load_buffer
+from meshfl.synthetic.generator import generate_fleet
 from tests.learning.support import (
     create_buffer,
     create_workload,
@@ -39,6 +41,18 @@ def measure_peak_bytes(function, *arguments):
     try:
         function(*arguments)
         return tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+
+def test_a_generated_fleet_keeps_no_tables_for_one_device(tmp_path):
+    fleet = generate_fleet(tmp_path / "fleet", 3, days=60)
+    timing = {"step_seconds": fleet.step_seconds, "time_zone": fleet.time_zone}
+    buffer = load_buffer(fleet.path, {0: fleet.device_ids[0]}, train_fraction=1, **timing)
+    tracemalloc.start()
+    try:
+        buffer.load_histories([0])
+        assert tracemalloc.get_traced_memory()[0] < 300_000
     finally:
         tracemalloc.stop()
 

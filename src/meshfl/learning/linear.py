@@ -124,7 +124,7 @@ class LinearModel(ForecastModel):
             errors *= select_leads(is_target, blocks)
             layer = regression.compute_newton_statistics(features, errors, origin_weights)
             statistics.append(clip_rows(pack_statistics(*layer), max_norm))
-        if _is_initial(parameters) or round_number % PROFILE_INTERVAL_ROUNDS == 1:
+        if is_initial_model(parameters) or round_number % PROFILE_INTERVAL_ROUNDS == 1:
             statistics.append(baseline.compute_profile_statistics(window))
         return np.asarray(np.concatenate(statistics, axis=1) * window.signal_weights)
 
@@ -145,7 +145,7 @@ class LinearModel(ForecastModel):
             raise ValueError(f"update has {len(mean_update)} values, which fits no linear update")
         blend, autocovariances, *layers, profile = np.split(mean_update, np.cumsum(sizes))
 
-        moments, is_initial = parameters["moments"].copy(), _is_initial(parameters)
+        moments, is_initial = parameters["moments"].copy(), is_initial_model(parameters)
         gram, products = unpack_statistics(blend, BLEND_SIZE)
         moments[_BLEND] = baseline.solve_blend(gram[None], products[None])[0]
         moments[_CORRELATIONS] = autoregression.compute_correlations(autocovariances)
@@ -179,7 +179,7 @@ class LinearModel(ForecastModel):
         return {**own, **super().blend_parameters({"output": own["output"]}, donor, fraction)}
 
 
-def _is_initial(parameters: Parameters) -> bool:
+def is_initial_model(parameters: Parameters) -> bool:
     return not parameters["moments"].any()
 
 
@@ -196,7 +196,7 @@ def _run_stages(
 ) -> _Stages:
     """Run the stages that precede the output layer. Their statistics need `secret_weights`."""
     moments, series = parameters["moments"], segment.series
-    is_initial = _is_initial(parameters)
+    is_initial = is_initial_model(parameters)
     profile_unit, prior_days = moments[0], moments[_PRIOR_DAYS]
     if profile_unit > 0:
         profile = decode_profile(parameters)

@@ -5,6 +5,9 @@ costs about 100 of their updates, so only some rounds train the adapter, and in 
 of the cluster contributes. The gradient then replaces the statistics of the output layer:
 
     blend, autocovariances | 1 if the device is in the sample | its clipped gradient
+
+The output layer's statistics are most of a linear update, and one new reading hardly changes them.
+So most other rounds send only the first part of that update.
 """
 
 from collections.abc import Sequence
@@ -17,7 +20,7 @@ from meshfl.learning.adaptation.objectives import compute_adapter_gradient, meas
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import ADAPTER_PREFIX, Parameters
 from meshfl.learning.forecaster import Forecaster
-from meshfl.learning.linear import PROFILE_INTERVAL_ROUNDS, LinearModel
+from meshfl.learning.linear import PROFILE_INTERVAL_ROUNDS, LinearModel, is_initial_model
 from meshfl.learning.regression import clip_rows
 from meshfl.learning.window import LoadWindow, draw_private_noise
 from meshfl.protocol.records import WITNESS_COUNT
@@ -26,6 +29,9 @@ from meshfl.protocol.settings import FleetSettings
 # The adapter trains once between two profiles, and not before the linear stages have settled. Twice
 # the steps with half the contributors are no more accurate, and double the cost of validation.
 FIRST_ROUND, INTERVAL_ROUNDS = 4, PROFILE_INTERVAL_ROUNDS
+# The output layer trains in each round up to FIRST_ROUND, and then at this interval, which includes
+# the rounds with a profile (journal/cluster-training.md).
+OUTPUT_INTERVAL_ROUNDS = 4
 # The expected number of contributors. The trainer rounds `member_count` down, so up to twice as
 # many take part. Twice as many again gain 0.1% (journal/cluster-training.md).
 CONTRIBUTOR_COUNT = 10
@@ -71,9 +77,13 @@ class RefinedLinearModel(LinearModel):
     def compute_minibatch_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
     ) -> Floats:
-        if (round_number - find_adapter_round(parameters)) % INTERVAL_ROUNDS:
+        trains_adapter = (round_number - find_adapter_round(parameters)) % INTERVAL_ROUNDS == 0
+        trains_output = round_number <= FIRST_ROUND or round_number % OUTPUT_INTERVAL_ROUNDS == 1
+        if is_initial_model(parameters) or (trains_output and not trains_adapter):
             return super().compute_minibatch_updates(parameters, window, round_number, member_count)
         moments = self._compute_moment_statistics(parameters, window, round_number, member_count)
+        if not trains_adapter:
+            return moments
         updates = np.zeros((len(moments), self._count_adapter_values(parameters)), np.float32)
         updates[:, : moments.shape[1]] = moments
         _, is_contributor, gradients = self._split_adapter_update(parameters, updates)
@@ -92,11 +102,9 @@ class RefinedLinearModel(LinearModel):
         self, parameters: Parameters, mean_update: Floats, device_count: float
     ) -> Parameters:
         if len(mean_update) != self._count_adapter_values(parameters):
-            return {**parameters, **super().apply_update(parameters, mean_update, device_count)}
+            return self._apply_linear_update(parameters, mean_update, device_count)
         moments, fraction, gradient = self._split_adapter_update(parameters, mean_update)
-        # Statistics of zero leave the output layer as it is.
-        padded = np.pad(moments, (0, sum(self._list_stage_sizes(parameters)) - len(moments)))
-        parameters = {**parameters, **super().apply_update(parameters, padded, device_count)}
+        parameters = self._apply_linear_update(parameters, moments, device_count)
         count = round(fraction.item() * device_count)
         if count < min(WITNESS_COUNT, device_count):
             return parameters
@@ -127,6 +135,15 @@ class RefinedLinearModel(LinearModel):
                 changes = (errors[columns] - errors[0]) / max(errors[0], losses[row, 0] / 2)
                 losses[row] += losses[row, 0] * changes.clip(-MAX_LOSS_CHANGE, MAX_LOSS_CHANGE)
         return losses
+
+    def _apply_linear_update(
+        self, parameters: Parameters, mean_update: Floats, device_count: float
+    ) -> Parameters:
+        sizes = self._list_stage_sizes(parameters)
+        if len(mean_update) == sum(sizes[:2]):
+            # Statistics of zero leave the output layer as it is.
+            mean_update = np.pad(mean_update, (0, sum(sizes[2:])))
+        return {**parameters, **super().apply_update(parameters, mean_update, device_count)}
 
     def _count_adapter_values(self, parameters: Parameters) -> int:
         """Return the size that identifies the update of a round that trains the adapter."""

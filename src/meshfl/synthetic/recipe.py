@@ -7,7 +7,6 @@ group, its final group and its weather zone. A device's identifier holds its num
 import re
 import zlib
 from collections.abc import Sequence
-from functools import cached_property
 from pathlib import Path
 from typing import Annotated
 
@@ -59,6 +58,8 @@ class RecipeSource:
         self._recipe = recipe
         self._scenario = get_scenario(recipe.scenario)
         self._step_count = recipe.days * DAY_STEPS
+        self._model: LoadModel | None = None
+        self._expanded_numbers: set[int] = set()
         self._gap_streams, self._sensor_streams, self._tag_streams = (
             DeviceStreams(recipe.seed, purpose) for purpose in (3, 4, 5)
         )
@@ -91,11 +92,13 @@ class RecipeSource:
 
     def expand_devices(self, numbers: Sequence[int]) -> Floats:
         """Return the readings of the devices `numbers`, indexed by [device, step]."""
-        values = np.empty((len(numbers), self._step_count), np.float32)
+        if self._model is None:
+            self._expanded_numbers.update(numbers[:2])
+        model, values = self._load_model(), np.empty((len(numbers), self._step_count), np.float32)
         chunk_size = max(1, _CHUNK_READINGS // self._step_count)
         for start in range(0, len(numbers), chunk_size):
             chunk = slice(start, start + chunk_size)
-            values[chunk] = self._expand_chunk(numbers[chunk])
+            values[chunk] = self._expand_chunk(model, numbers[chunk])
         return values
 
     def list_tag_columns(self) -> NDArray[np.int64]:
@@ -103,17 +106,17 @@ class RecipeSource:
         starts = np.arange(DAY_STEPS * 10 // 24, self._step_count, 6 * DAY_STEPS)
         return starts[:, None] + np.arange(TAG_LENGTH)
 
-    @cached_property
-    def _model(self) -> LoadModel:
-        return LoadModel(self._scenario, self._recipe.seed, self._recipe.days)
+    def _load_model(self) -> LoadModel:
+        """Keep the model's tables of over 1 MB only once they have served several devices."""
+        model = self._model or LoadModel(self._scenario, self._recipe.seed, self._recipe.days)
+        self._model = model if len(self._expanded_numbers) > 1 else None
+        return model
 
-    def _expand_chunk(self, numbers: Sequence[int]) -> Floats:
+    def _expand_chunk(self, model: LoadModel, numbers: Sequence[int]) -> Floats:
         initial, final, zones = self._table[np.array(numbers) % len(self._table)].T
-        values = self._model.compute_loads(numbers, initial, zones)
+        values = model.compute_loads(numbers, initial, zones)
         if len(rows := np.flatnonzero(initial != final).tolist()):
-            changed = self._model.compute_loads(
-                [numbers[i] for i in rows], final[rows], zones[rows]
-            )
+            changed = model.compute_loads([numbers[i] for i in rows], final[rows], zones[rows])
             column = int(self._step_count * CHANGE_FRACTION)
             values[rows, column:] = changed[:, column:]
         scales = np.abs(values).mean(axis=1, keepdims=True) if self._recipe.tag_samples else None
