@@ -1,7 +1,6 @@
 """Concurrent requests to the nodes of a fleet. A dead or paused node costs one timeout at most."""
 
 import math
-import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from http import HTTPStatus
@@ -13,6 +12,7 @@ from meshfl.client.coverage import Coverage
 from meshfl.client.inspection import AbsenceList, DeviceNames, complete_reason
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.overloads import OverloadList, merge_overloads
+from meshfl.client.routes import wait_for_lookup
 from meshfl.client.schema import (
     DEFAULT_MIN_PROBABILITY,
     AbsenceLookup,
@@ -30,11 +30,8 @@ from meshfl.errors import InputError
 MAX_CONCURRENT_REQUESTS = 512
 # Nodes that are asked in turn for the newest epoch.
 MAX_EPOCH_REQUESTS = 3
-# A node ends a query of the mesh after 300 s, and starts it again if its device has restarted.
-LOOKUP_TIMEOUT_SECONDS = 600.0
 
 Result = TypeVar("Result")
-Lookup = TypeVar("Lookup", DeviceLookup, AbsenceLookup)
 Summaries = dict[NodeClient, NodeSummary | NodeError]
 
 
@@ -46,15 +43,6 @@ def sort_by_epoch(summaries: Summaries) -> list[NodeClient]:
         if isinstance(summary, NodeSummary)
     }
     return sorted(keys, key=keys.__getitem__)
-
-
-def wait_for_lookup(node: NodeClient, poll: Callable[[], Lookup]) -> Lookup:
-    """`node` holds each request that is pending for a second."""
-    deadline = time.monotonic() + LOOKUP_TIMEOUT_SECONDS
-    while (lookup := poll()).status == "pending":
-        if time.monotonic() > deadline:
-            raise NodeError(node.url, f"no result within {LOOKUP_TIMEOUT_SECONDS:g} s")
-    return lookup
 
 
 class FleetClient:

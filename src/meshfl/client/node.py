@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import closing, suppress
+from copy import copy
 from datetime import datetime
 from functools import lru_cache
 from http import HTTPStatus
@@ -24,6 +25,7 @@ from meshfl.client.schema import (
     DEFAULT_MIN_PROBABILITY,
     AbsenceLookup,
     AccuracyReport,
+    BorderLookup,
     ChangePage,
     DeviceInfo,
     DeviceLookup,
@@ -49,6 +51,10 @@ CHANGES_PATH = "/v1/changes"
 CHANGE_LOG_PATH = "/v1/change-log"
 FLEET_DEVICES_PATH = "/v1/fleet/devices"
 ABSENT_DEVICES_PATH = "/v1/fleet/absent-devices"
+ADJACENT_REGIONS_PATH = "/v1/fleet/adjacent-regions"
+# With this query parameter, a gateway forwards a request under these paths to another region.
+ROUTE_PARAMETER = "via"
+FORWARDED_PATHS = ("/v1/fleet", "/v1/summary", "/v1/accuracy", CHANGES_PATH, CHANGE_LOG_PATH)
 
 Body = TypeVar("Body")
 # msgspec prepares a type at its first use, and 0.19 can crash if another thread decodes meanwhile.
@@ -200,6 +206,8 @@ class NodeClient:
         self.url = url.rstrip("/")
         self.name = name or self.url
         self.timeout_seconds = timeout_seconds
+        # The regions through which the node forwards each request.
+        self.route: tuple[str, ...] = ()
         self._parts = parse_url(self.url)
         self._headers = build_headers(token)
         self._write_token_file = write_token_file
@@ -208,6 +216,13 @@ class NodeClient:
             self._tls_context = load_tls_context(Path(ca_file) if ca_file else None)
         elif token and not is_loopback(self._parts.hostname or ""):
             raise InputError(f"{url} would receive the token unencrypted; use an https:// URL")
+
+    def enter_region(self, region: str) -> "NodeClient":
+        """Return a client of the adjacent `region`, for the requests of FORWARDED_PATHS."""
+        client = copy(self)
+        client.route = (*self.route, region)
+        client.url = client.name = f"{self._parts.geturl()} (region {region})"
+        return client
 
     def get_fleet(self) -> FleetInfo:
         return self._get_json("/v1/fleet", FleetInfo)
@@ -234,6 +249,10 @@ class NodeClient:
         """Start or continue a query of the mesh for one page of the absent voters."""
         path = ABSENT_DEVICES_PATH + build_query(start_index=start_index)
         return self._get_json(path, AbsenceLookup)
+
+    def poll_adjacent_regions(self) -> BorderLookup:
+        """Start or continue a query of the mesh for the regions beyond this one's borders."""
+        return self._get_json(ADJACENT_REGIONS_PATH, BorderLookup)
 
     def get_forecast(self, device_id: str) -> Forecast:
         return self._get_json(f"{build_device_path(device_id)}/forecast", Forecast)
@@ -313,12 +332,17 @@ class NodeClient:
     def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
         """Return the body of a 2xx response. Follows no redirect and uses no proxy.
 
-        Repeats the request after a 503 response with `Retry-After`.
+        Repeats the request after a 503 response with `Retry-After`, and while it is forwarded.
         """
+        if self.route:
+            path += "&" if "?" in path else "?"
+            path += urlencode({ROUTE_PARAMETER: self.route}, doseq=True)
         deadline = time.monotonic() + RETRY_TIMEOUT_FACTOR * self.timeout_seconds
         while True:
             try:
-                return self._attempt_request(method, path, body)
+                while (content := self._attempt_request(method, path, body)) is None:
+                    deadline = time.monotonic() + RETRY_TIMEOUT_FACTOR * self.timeout_seconds
+                return content
             except NodeOverloadError as error:
                 # Jitter keeps refused clients from returning at the same time.
                 delay_seconds = error.retry_after_seconds + random.random()
@@ -326,7 +350,8 @@ class NodeClient:
                     raise
             time.sleep(delay_seconds)
 
-    def _attempt_request(self, method: str, path: str, body: bytes | None) -> bytes:
+    def _attempt_request(self, method: str, path: str, body: bytes | None) -> bytes | None:
+        """Return None if the gateway, which limits that time, still waits for another region."""
         headers = self._select_headers(method, path)
         try:
             with closing(self._create_connection()) as connection:
@@ -338,7 +363,7 @@ class NodeClient:
         except (OSError, HTTPException) as error:
             raise NodeError(self.url, getattr(error, "strerror", None) or repr(error)) from error
         if response.status < HTTPStatus.MULTIPLE_CHOICES:
-            return content
+            return None if self.route and response.status == HTTPStatus.ACCEPTED else content
         try:
             cause = msgspec.json.decode(content, type=ErrorBody).error
         except msgspec.DecodeError:
@@ -361,7 +386,7 @@ class NodeClient:
         # On loopback, the node's own user can post without the token.
         if (
             method == "POST"
-            and path != CHANGES_PATH
+            and not path.startswith(CHANGES_PATH)
             and (self._tls_context or is_loopback(self._parts.hostname or ""))
             and self._write_token_file
         ):

@@ -10,6 +10,8 @@ import msgspec
 
 from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.client import schema
+from meshfl.client.node import FORWARDED_PATHS, ROUTE_PARAMETER
+from meshfl.inspection.wire.messages import MAX_ROUTE_LENGTH
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 API_VERSION = "1"
@@ -31,6 +33,9 @@ class Operation:
     # An operation with a request body is a POST.
     request: object = None
 
+    def list_query_names(self) -> tuple[str, ...]:
+        return self.query + (ROUTE_PARAMETER,) * self.path.startswith(FORWARDED_PATHS)
+
 
 PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "id": ("Device identifier, percent-encoded", {"type": "string", "minLength": 1}),
@@ -48,6 +53,10 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "cluster_id": ("Return only the versions of this cluster", {"type": "string"}),
     "index": ("Index of the device; required unless it is on this node", INDEX_SCHEMA),
     "start_index": ("Return no device with a lower index", INDEX_SCHEMA),
+    ROUTE_PARAMETER: (
+        "Forward the request through these regions, each adjacent to the one before, to the last",
+        {"type": "array", "items": {"type": "string"}, "maxItems": MAX_ROUTE_LENGTH},
+    ),
     "version": ("Version number", VERSION_SCHEMA),
     "max_version": ("Return no version above this number", VERSION_SCHEMA),
     "newest_only": ("Return one version per cluster", {"type": "boolean", "default": False}),
@@ -59,6 +68,10 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
 UNKNOWN_DEVICE = {404: "The device is not on this node"}
 MESH_QUERY_ERRORS = {503: "No device of the node runs, or the witnesses did not answer in time"}
 LOOKUP_ERRORS = {502: "The result is malformed", 503: "No device of the node runs"}
+FORWARDING_STATUSES = {
+    202: "With `via`: the response has not arrived yet; repeat the request",
+    504: "With `via`: the region is unreachable",
+}
 OVERLOAD_ERROR = "With Retry-After: the node is overloaded, and the request had no effect"
 COMMON_ERRORS = {
     400: "A parameter is invalid, unknown or repeated",
@@ -103,6 +116,13 @@ OPERATIONS = (
         schema.AbsenceLookup,
         LOOKUP_ERRORS,
         query=("start_index",),
+    ),
+    Operation(
+        "listAdjacentRegions",
+        "/v1/fleet/adjacent-regions",
+        "The regions to which a device of this one has a border link",
+        schema.BorderLookup,
+        LOOKUP_ERRORS,
     ),
     Operation(
         "getForecast",
@@ -228,6 +248,8 @@ def build_parameter(name: str, location: str) -> dict[str, Any]:
 
 def build_path_item(operation: Operation, components: dict[str, Any]) -> dict[str, Any]:
     errors = {**COMMON_ERRORS, **(POST_ERRORS if operation.request else {}), **operation.errors}
+    if ROUTE_PARAMETER in (query_names := operation.list_query_names()):
+        errors |= FORWARDING_STATUSES
     errors[503] = ". ".join(filter(None, [errors.get(503), OVERLOAD_ERROR]))
     responses = {
         "200": {"description": "Success", "content": build_content(operation.response, components)}
@@ -239,7 +261,7 @@ def build_path_item(operation: Operation, components: dict[str, Any]) -> dict[st
     item = {
         "operationId": operation.operation_id,
         "summary": operation.summary,
-        "parameters": parameters + [build_parameter(name, "query") for name in operation.query],
+        "parameters": parameters + [build_parameter(name, "query") for name in query_names],
         "responses": responses,
     }
     if operation.request is None:

@@ -94,6 +94,14 @@ class AbsenceLookup(Struct, frozen=True):
     has_quorum: bool = False
 
 
+class BorderLookup(Struct, frozen=True):
+    """Repeat the request while it is pending."""
+
+    status: LookupStatus
+    reason: str | None = None
+    regions: list[str] = []
+
+
 class Forecast(Struct, frozen=True):
     """Load for the steps after `origin`, the timestamp of the last reading used.
 

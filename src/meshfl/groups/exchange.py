@@ -55,6 +55,13 @@ class GroupExchange:
             counts = {total.cluster_index: total.member_count for total in answer.training.sums}
             self.models.update_youth(self._get_head(), counts, report.young_counts or {})
 
+    def list_border_devices(self) -> dict[str, list[int]]:
+        """Return, by adjacent region, the contacts whose link is up, or else all of them."""
+        return {
+            region: [c.index for c in contacts if c.is_up] or [c.index for c in contacts]
+            for region, contacts in self.contacts.items()
+        }
+
     def receive_message(self, region: str, message: GroupMessage) -> None:
         if isinstance(message, CatalogOffer):
             self._gossip.receive_offer(region, message, self._get_head())
@@ -90,8 +97,8 @@ class GroupExchange:
             self._send_messages(self.models.build_queries(epoch, regions, averaging_interval))
 
     def _send_messages(self, messages: Iterable[tuple[str, GroupMessage]]) -> None:
+        devices = self.list_border_devices()
         for region, message in messages:
-            if contacts := self.contacts.get(region):
-                usable = [contact for contact in contacts if contact.is_up] or contacts
-                contact = usable[_CONTACT_INDEXES[type(message)] % len(usable)]
-                self._send_transit(BorderTransit(region, contact.index, message))
+            if indexes := devices.get(region):
+                index = indexes[_CONTACT_INDEXES[type(message)] % len(indexes)]
+                self._send_transit(BorderTransit(region, index, message))

@@ -14,6 +14,7 @@ from typing import Any
 
 from meshfl.errors import ProtocolError
 from meshfl.host.packet_exchange import FieldLinkOptions, PacketExchange
+from meshfl.inspection.wire.messages import QueryFailure, RegionRequest, ResultCallback
 from meshfl.mesh.links import LinkEvent
 from meshfl.protocol.borders import BorderLink, BorderMessage
 from meshfl.protocol.frames import (
@@ -67,6 +68,10 @@ class BorderRouter:
         # By device index and foreign address.
         self.links: dict[int, dict[int, BorderLink]] = {}
         self.peer_names: set[str] = set()
+        # The node's API replaces this when it starts.
+        self.serve_request: Callable[[RegionRequest, ResultCallback], None] = lambda _, on_result: (
+            on_result(QueryFailure("busy"))
+        )
         self._running_devices, self._capture = running_devices, capture
         self._frames: list[tuple[str, bytes]] = []
         for link in links:

@@ -7,13 +7,14 @@ On field links, for example, attempts start after 0, 10, 30, 70 and 150 s, and t
 from collections.abc import Callable
 from functools import partial
 
-from meshfl.inspection.relay import QueryRelay, ResultCallback, get_limits
+from meshfl.inspection.relay import QueryRelay, compute_limits
 from meshfl.inspection.wire.messages import (
     DeviceQuery,
     InspectionRequest,
     Query,
     QueryFailure,
     QueryResult,
+    ResultCallback,
 )
 from meshfl.protocol.effects import Port
 
@@ -38,7 +39,7 @@ class QueryAttempts:
         self._failure = QueryFailure("timeout")
 
     def start(self) -> None:
-        limits = get_limits(self._port.has_field_links)
+        limits = compute_limits(self._port.has_field_links, self._query)
         self._port.call_later(limits.timeout_seconds, lambda: self._finish_query(self._failure))
         self._start_attempt(limits.retry_seconds)
 
@@ -53,7 +54,7 @@ class QueryAttempts:
             self._finish_query(result)
             return
         self._failure = result
-        if result.cause == "link_down":
+        if result.cause in ("link_down", "no_border"):
             self._lost_relay_count += 1
             is_own_link = self._query == DeviceQuery(result.link[1])
             if is_own_link or self._lost_relay_count >= MAX_LOST_RELAY_COUNT:

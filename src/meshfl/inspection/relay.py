@@ -3,25 +3,39 @@
 A request ascends to the root. For a device, it then descends to the neighbor whose reply to a wave
 listed that device, so routes cost no message. A device forwards one request per token, holds at
 most MAX_PENDING_COUNT, and sends at most one reply per request. So in t seconds, a link carries at
-most BURST_COUNT + t * rate requests in each direction, and as many replies. No wave waits for any.
+most BURST_COUNT + t * rate requests in each direction, and as many replies. A forwarded body takes
+one more token per datagram, which later requests wait for. No wave waits for any request.
 """
 
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
+
+from msgspec.structs import replace
 
 from meshfl.consensus.quorum import NO_DEVICES, count_votes
 from meshfl.inspection.absences import AbsenceLog
 from meshfl.inspection.wire.messages import (
     AbsenceQuery,
+    BorderList,
+    BorderQuery,
+    BorderReply,
+    BorderRequest,
     DeviceQuery,
     DeviceReport,
     InspectionMessage,
     InspectionReply,
     InspectionRequest,
+    Query,
     QueryFailure,
     QueryResult,
+    RegionRequest,
+    RegionResponse,
+    ResultCallback,
 )
+from meshfl.protocol.borders import BorderLink
+from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import Port
+from meshfl.protocol.frames import MAX_PART_BYTES
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE
 
@@ -40,11 +54,15 @@ STREAM_LIMITS = QueryLimits(100.0, 1.0, 30.0)
 # One reply of a datagram per second is 6% of 150 kbit/s. The timeout covers 4,000 hops of 70 ms.
 FIELD_LIMITS = QueryLimits(1.0, 10.0, 300.0)
 
-ResultCallback = Callable[[QueryResult], None]
+# A nonce, and whether the request descends; None if it crosses a border.
+_Key = tuple[int, bool | None]
 
 
-def get_limits(has_field_links: bool) -> QueryLimits:
-    return FIELD_LIMITS if has_field_links else STREAM_LIMITS
+def compute_limits(has_field_links: bool, query: Query) -> QueryLimits:
+    """A request crosses each region of its route, and may start a query in the last."""
+    rate, retry_seconds, timeout_seconds = FIELD_LIMITS if has_field_links else STREAM_LIMITS
+    factor = len(query.route) + 2 if isinstance(query, RegionRequest) else 1
+    return QueryLimits(rate, factor * retry_seconds, factor * timeout_seconds)
 
 
 class InspectedDevice(Protocol):
@@ -56,9 +74,12 @@ class InspectedDevice(Protocol):
     def list_child_voters(self) -> Iterable[tuple[int, bytes]]:
         """Return neighbors with the vote sets that they sent in recent waves, the newest first."""
 
+    def list_border_devices(self) -> Mapping[str, Sequence[int]]:
+        """At the proposer, return for each adjacent region some devices with a link to it."""
+
 
 class _PendingRequest(NamedTuple):
-    next_hop: int
+    next_hop: int | BorderLink
     expiry_time: float
     on_result: ResultCallback
 
@@ -69,9 +90,8 @@ class QueryRelay:
     ) -> None:
         """`links` holds the neighbors whose link is up."""
         self._port, self._tree, self._links, self._device = port, tree, links, device
-        self._limits = get_limits(port.has_field_links)
-        # By the nonce and the direction of the forwarded request.
-        self._pending: dict[tuple[int, bool], _PendingRequest] = {}
+        self._rate = (FIELD_LIMITS if port.has_field_links else STREAM_LIMITS).requests_per_second
+        self._pending: dict[_Key, _PendingRequest] = {}
         self._token_count, self._refill_time = float(BURST_COUNT), port.get_time()
 
     def handle_message(self, source: int, message: InspectionMessage) -> None:
@@ -83,12 +103,23 @@ class QueryRelay:
 
         if isinstance(message, InspectionRequest):
             self.handle_request(message, send_reply)
-        elif key in self._pending and self._pending[key].next_hop == source:
-            self._pending.pop(key).on_result(message.result)
+        else:
+            self._handle_reply(source, key, message.result)
+
+    def handle_border_message(self, link: BorderLink, message: BorderRequest | BorderReply) -> None:
+        def send_reply(result: QueryResult) -> None:
+            if isinstance(result, RegionResponse | QueryFailure):
+                self._port.send_border_message(link, BorderReply(message.nonce, result))
+
+        if isinstance(message, BorderReply):
+            self._handle_reply(link, (message.nonce, None), message.result)
+        else:
+            request = InspectionRequest(message.nonce, False, message.request)
+            self.handle_request(request, send_reply)
 
     def handle_link_down(self, neighbor: int) -> None:
         for key in [key for key, pending in self._pending.items() if pending.next_hop == neighbor]:
-            self._pending.pop(key).on_result(self._describe_lost_link(neighbor, key[1]))
+            self._pending.pop(key).on_result(self._describe_lost_link(neighbor, bool(key[1])))
 
     def handle_request(self, request: InspectionRequest, on_result: ResultCallback) -> None:
         """Call `on_result` at most once, possibly before this returns."""
@@ -98,18 +129,62 @@ class QueryRelay:
             on_result(QueryFailure("busy"))
         elif query == DeviceQuery(self._port.index):
             on_result(self._device.build_report())
+        elif isinstance(query, RegionRequest) and not query.route:
+            self._port.serve_request(query, on_result)
         elif log is None and not request.is_descending:
             self._forward_request(self._tree.parent, request, on_result)
         elif isinstance(query, AbsenceQuery):
             on_result(log.build_page(query.start_index, now) if log else QueryFailure("no_route"))
+        elif isinstance(query, BorderQuery):
+            on_result(BorderList(tuple(sorted(self._device.list_border_devices()))))
+        elif isinstance(query, RegionRequest):
+            self._descend_to_border(request.nonce, query, on_result)
         elif log and (failure := log.explain_absence(query.index, now)):
             on_result(failure)
         else:
             descending = InspectionRequest(request.nonce, True, query)
             self._forward_request(self.find_next_hop(query.index), descending, on_result)
 
+    def _descend_to_border(
+        self, nonce: int, query: RegionRequest, on_result: ResultCallback
+    ) -> None:
+        """Each attempt has another nonce, and so may take another link."""
+        region = query.route[0]
+        if query.border_index == NO_DEVICE and (
+            indexes := self._device.list_border_devices().get(region)
+        ):
+            query = replace(query, border_index=indexes[draw_integer(nonce) % len(indexes)])
+        if query.border_index not in (NO_DEVICE, self._port.index):
+            descending = InspectionRequest(nonce, True, query)
+            self._forward_request(self.find_next_hop(query.border_index), descending, on_result)
+        else:
+            self._cross_border(nonce, query, on_result)
+
+    def _cross_border(self, nonce: int, query: RegionRequest, on_result: ResultCallback) -> None:
+        states = self._port.get_border_links()
+        links = [link for link in states if link.region == query.route[0]]
+        query = replace(query, route=query.route[1:], border_index=NO_DEVICE)
+        if up_links := list(filter(states.get, links)):
+            link = up_links[draw_integer(nonce, self._port.index) % len(up_links)]
+            if self._add_pending((nonce, None), link, query, on_result):
+                self._port.send_border_message(link, BorderRequest(nonce, query))
+            return
+        for link in links:
+            # The link layer sends a probe instead, so a later attempt finds a healed link up.
+            self._port.send_border_message(link, BorderRequest(nonce, query))
+        on_result(QueryFailure("no_border"))
+
+    def _handle_reply(self, source: int | BorderLink, key: _Key, result: QueryResult) -> None:
+        if key in self._pending and self._pending[key].next_hop == source:
+            self._charge_body(result)
+            self._pending.pop(key).on_result(result)
+
+    def _charge_body(self, content: Query | QueryResult) -> None:
+        if isinstance(content, RegionRequest | RegionResponse):
+            self._token_count -= len(content.body) // MAX_PART_BYTES
+
     def _take_token(self, now: float) -> bool:
-        refill_count = max(now - self._refill_time, 0) * self._limits.requests_per_second
+        refill_count = max(now - self._refill_time, 0) * self._rate
         self._token_count = min(self._token_count + refill_count, BURST_COUNT)
         self._refill_time = now
         if has_token := self._token_count >= 1:
@@ -126,19 +201,28 @@ class QueryRelay:
     def _forward_request(
         self, next_hop: int, request: InspectionRequest, on_result: ResultCallback
     ) -> None:
-        now, key = self._port.get_time(), (request.nonce, request.is_descending)
-        self._pending = {k: entry for k, entry in self._pending.items() if entry.expiry_time > now}
-        # A request that is pending here already has travelled in a loop.
-        if next_hop == NO_DEVICE or key in self._pending:
+        key = request.nonce, request.is_descending
+        if next_hop == NO_DEVICE:
             on_result(QueryFailure("no_route"))
         elif next_hop not in self._links:
             on_result(self._describe_lost_link(next_hop, request.is_descending))
-        elif len(self._pending) >= MAX_PENDING_COUNT:
-            on_result(QueryFailure("busy"))
-        else:
-            expiry_time = now + self._limits.timeout_seconds
-            self._pending[key] = _PendingRequest(next_hop, expiry_time, on_result)
+        elif self._add_pending(key, next_hop, request.query, on_result):
             self._port.send(next_hop, request)
+
+    def _add_pending(
+        self, key: _Key, next_hop: int | BorderLink, query: Query, on_result: ResultCallback
+    ) -> bool:
+        """Return whether the request may leave. Otherwise, `on_result` gets the cause."""
+        now = self._port.get_time()
+        self._pending = {k: entry for k, entry in self._pending.items() if entry.expiry_time > now}
+        # A request that is pending here already has travelled in a loop.
+        if key in self._pending or len(self._pending) >= MAX_PENDING_COUNT:
+            on_result(QueryFailure("no_route" if key in self._pending else "busy"))
+            return False
+        expiry_time = now + compute_limits(self._port.has_field_links, query).timeout_seconds
+        self._pending[key] = _PendingRequest(next_hop, expiry_time, on_result)
+        self._charge_body(query)
+        return True
 
     def _describe_lost_link(self, neighbor: int, is_descending: bool) -> QueryFailure:
         if is_descending:

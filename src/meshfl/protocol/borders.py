@@ -7,6 +7,7 @@ wave, vote, marker or record can cross. Tags are 110 to 119 in groups, and 120 a
 from msgspec import Struct
 
 from meshfl.groups.wire.messages import GroupMessage
+from meshfl.inspection.wire.messages import BorderReply, BorderRequest
 from meshfl.weather.wire.messages import BorderWeather
 
 
@@ -21,4 +22,4 @@ class BorderLink(Struct, frozen=True, array_like=True, order=True):
     node: str
 
 
-BorderMessage = GroupMessage | BorderWeather
+BorderMessage = BorderRequest | BorderReply | GroupMessage | BorderWeather

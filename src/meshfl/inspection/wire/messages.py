@@ -1,8 +1,10 @@
 """A query travels up to the root and, for a device, down one path. Its result retraces both.
 
+A RegionRequest descends to a border instead, and continues likewise in each region of its route.
 No field is in kW, and none quotes a reading or a reading file.
 """
 
+from collections.abc import Callable
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -14,6 +16,12 @@ from meshfl.protocol.wire import NO_DEVICE, Count, DeviceIndex, WireStruct
 # These keep a reply with an ordinary identifier within one datagram.
 MAX_REASON_LENGTH = 600
 MAX_DISTANCE_COUNT = 3
+MAX_ROUTE_LENGTH = 255
+MAX_TARGET_LENGTH = 8192
+# Holds a page of signed changes, or a model of the default size many times.
+MAX_FORWARDED_BYTES = 1 << 20
+
+ForwardedBody = Annotated[bytes, Meta(max_length=MAX_FORWARDED_BYTES)]
 
 FailureCause = Literal[
     # The device is a voter, and did not answer the root's newest wave.
@@ -26,6 +34,8 @@ FailureCause = Literal[
     "no_route",
     # A device of the path is at its rate limit, or has too many pending requests.
     "busy",
+    # The root knows no device with a link to the next region, or that device's links are down.
+    "no_border",
     "timeout",
 ]
 
@@ -38,6 +48,23 @@ class AbsenceQuery(WireStruct, frozen=True, tag=2):
     """Asks the root for the absent voters from `start_index` on."""
 
     start_index: DeviceIndex
+
+
+class BorderQuery(WireStruct, frozen=True, tag=3):
+    """Asks the root for the adjacent regions."""
+
+
+class RegionRequest(WireStruct, frozen=True, tag=4):
+    """An HTTP request for a node of another region; see meshfl.node.http.forwarding."""
+
+    # The regions that it has yet to enter.
+    route: Annotated[tuple[str, ...], Meta(max_length=MAX_ROUTE_LENGTH)]
+    method: Literal["GET", "POST"]
+    # The percent-encoded path and query.
+    target: Annotated[str, Meta(max_length=MAX_TARGET_LENGTH)]
+    body: ForwardedBody
+    # The device whose border link the root has selected.
+    border_index: int = NO_DEVICE
 
 
 class DeviceReport(WireStruct, frozen=True, tag=1):
@@ -78,8 +105,19 @@ class QueryFailure(WireStruct, frozen=True, tag=3):
     bounds: AbsenceBounds | None = None
 
 
-Query = DeviceQuery | AbsenceQuery
-QueryResult = DeviceReport | AbsencePage | QueryFailure
+class BorderList(WireStruct, frozen=True, tag=4):
+    regions: tuple[str, ...]
+
+
+class RegionResponse(WireStruct, frozen=True, tag=5):
+    status: Annotated[int, Meta(ge=200, lt=600)]
+    is_json: bool
+    body: ForwardedBody
+
+
+Query = DeviceQuery | AbsenceQuery | BorderQuery | RegionRequest
+QueryResult = DeviceReport | AbsencePage | BorderList | RegionResponse | QueryFailure
+ResultCallback = Callable[[QueryResult], None]
 
 
 class InspectionRequest(WireStruct, frozen=True, tag=100):
@@ -94,6 +132,16 @@ class InspectionReply(WireStruct, frozen=True, tag=101):
     nonce: int
     is_descending: bool
     result: QueryResult
+
+
+class BorderRequest(WireStruct, frozen=True, tag=120):
+    nonce: int
+    request: RegionRequest
+
+
+class BorderReply(WireStruct, frozen=True, tag=121):
+    nonce: int
+    result: RegionResponse | QueryFailure
 
 
 InspectionMessage = InspectionRequest | InspectionReply

@@ -1,12 +1,6 @@
-"""The requests that query the mesh for any device, and for the absent voters.
+"""The requests that query the mesh for any device, the absent voters and the adjacent regions."""
 
-On radio, a result can take longer than a client's timeout. A request therefore waits for at most
-POLL_SECONDS and then answers "pending", while the query goes on. Equal requests share one query.
-"""
-
-import asyncio
 import math
-from dataclasses import dataclass
 from typing import Annotated
 
 from aiohttp import web
@@ -14,39 +8,25 @@ from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
 from meshfl.client import schema
-from meshfl.client.node import ABSENT_DEVICES_PATH, FLEET_DEVICES_PATH
+from meshfl.client.node import ABSENT_DEVICES_PATH, ADJACENT_REGIONS_PATH, FLEET_DEVICES_PATH
 from meshfl.inspection.absences import decode_page
 from meshfl.inspection.reports import DISTANCE_SCALE
 from meshfl.inspection.wire.messages import (
     AbsenceBounds,
     AbsencePage,
     AbsenceQuery,
+    BorderList,
+    BorderQuery,
     DeviceQuery,
     DeviceReport,
-    FailureCause,
-    Query,
     QueryFailure,
-    QueryResult,
 )
 from meshfl.node.assembly import Node
 from meshfl.node.http import views
-from meshfl.node.http.admission import build_overload_error
+from meshfl.node.http.mesh_queries import FAILURE_REASONS, MeshQueries
 from meshfl.node.http.requests import build_json, parse_query
 from meshfl.protocol import levels
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
-
-POLL_SECONDS = 1.0
-MAX_QUERY_COUNT = 4
-# A result that arrives between two requests of its client is kept for this long.
-RETENTION_SECONDS = 5.0
-FAILURE_REASONS: dict[FailureCause, str] = {
-    "absent": "it did not answer the proposer's last wave",
-    "unknown": "it is not in the roster, and did not answer the proposer's last wave",
-    "link_down": "a link of the path on which it last answered the proposer is down",
-    "no_route": "the mesh has no route now, because its tree is changing",
-    "busy": "a relay refused the request, because it forwards too many others",
-    "timeout": "no reply arrived through the mesh",
-}
 
 
 class DeviceParameters(Struct):
@@ -57,35 +37,26 @@ class AbsenceParameters(Struct):
     start_index: Annotated[int, Meta(ge=0, lt=MAX_DEVICE_COUNT)] = 0
 
 
-@dataclass
-class RunningQuery:
-    # The Device that sent it. If that stops, no result follows.
-    origin: object
-    origin_index: int
-    start_time: float
-    result: asyncio.Future[QueryResult]
-    expiry_time: float = math.inf
-
-
 class InspectionHandlers:
-    def __init__(self, node: Node) -> None:
-        self._node = node
-        self._queries: dict[Query, RunningQuery] = {}
+    def __init__(self, node: Node, queries: MeshQueries) -> None:
+        self._node, self._queries = node, queries
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
             web.get(FLEET_DEVICES_PATH + "/{id:[^/]+}", self._get_device),
             web.get(ABSENT_DEVICES_PATH, self._list_absent_devices),
+            web.get(ADJACENT_REGIONS_PATH, self._list_adjacent_regions),
         ]
 
     async def _get_device(self, request: web.Request) -> web.Response:
         device_id, index = request.match_info["id"], parse_query(request, DeviceParameters).index
-        if device_id in self._node.device_indexes:
+        # The full `reason` can quote a reading file, and so stays off the mesh.
+        if device_id in self._node.device_indexes and not self._queries.is_forwarded:
             return build_json(schema.DeviceLookup("found", device=self._describe_own(device_id)))
         if index is None:
             name = self._node.config.name
             raise web.HTTPNotFound(text=f"{name} has no device {device_id!r}; give its `index`")
-        result, elapsed_seconds = await self._poll_query(DeviceQuery(index))
+        result, elapsed_seconds = await self._queries.poll_query(DeviceQuery(index))
         if result is None:
             return build_json(schema.DeviceLookup("pending"))
         if isinstance(result, QueryFailure):
@@ -125,7 +96,7 @@ class InspectionHandlers:
 
     async def _list_absent_devices(self, request: web.Request) -> web.Response:
         start_index = parse_query(request, AbsenceParameters).start_index
-        result, elapsed_seconds = await self._poll_query(AbsenceQuery(start_index))
+        result, elapsed_seconds = await self._queries.poll_query(AbsenceQuery(start_index))
         if result is None:
             return build_json(schema.AbsenceLookup("pending"))
         if isinstance(result, QueryFailure):
@@ -145,40 +116,15 @@ class InspectionHandlers:
         )
         return build_json(lookup)
 
-    async def _poll_query(self, query: Query) -> tuple[QueryResult | None, float]:
-        """Return the result, or None if it is pending, and the time since the query started."""
-        host, get_time = self._node.host, self._node.driver.get_time
-        self._queries = {
-            key: running
-            for key, running in self._queries.items()
-            if get_time() < running.expiry_time
-            and host.get_device(running.origin_index) is running.origin
-        }
-        running = self._queries.get(query) or self._start_query(query)
-        if not running.result.done():
-            await asyncio.wait([running.result], timeout=POLL_SECONDS)
-        if not running.result.done():
-            return None, 0.0
-        running.expiry_time = -math.inf
-        return running.result.result(), get_time() - running.start_time
-
-    def _start_query(self, query: Query) -> RunningQuery:
-        host, driver = self._node.host, self._node.driver
-        if len(self._queries) >= MAX_QUERY_COUNT:
-            raise build_overload_error(f"{MAX_QUERY_COUNT} queries of the mesh are running")
-        if (device := host.find_current_device()) is None:
-            raise web.HTTPServiceUnavailable(text="no device of this node is running")
-        future: asyncio.Future[QueryResult] = asyncio.get_running_loop().create_future()
-        running = RunningQuery(device, device.port.index, driver.get_time(), future)
-
-        def store_result(result: QueryResult) -> None:
-            future.set_result(result)
-            running.expiry_time = driver.get_time() + RETENTION_SECONDS
-
-        self._queries[query] = running
-        host.start_query(device.port.index, query, store_result, running.start_time)
-        driver.schedule_slice()
-        return running
+    async def _list_adjacent_regions(self, request: web.Request) -> web.Response:
+        result, _ = await self._queries.poll_query(BorderQuery())
+        if result is None:
+            return build_json(schema.BorderLookup("pending"))
+        if isinstance(result, QueryFailure):
+            return build_json(schema.BorderLookup("unreachable", FAILURE_REASONS[result.cause]))
+        if not isinstance(result, BorderList):
+            raise web.HTTPBadGateway(text="the mesh returned a result of another type")
+        return build_json(schema.BorderLookup("found", regions=list(result.regions)))
 
 
 def build_distances(report: DeviceReport) -> list[schema.ClusterDistance]:

@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from meshfl.client import schema
+from meshfl.client.node import ROUTE_PARAMETER
 from meshfl.errors import InputError
 from meshfl.node.assembly import Node
 from meshfl.node.forecasting import Forecasting
@@ -128,7 +129,7 @@ def check_target(request: web.Request, names: Sequence[str]) -> None:
         if name not in names:
             expected = f"only {', '.join(names)}" if names else "none"
             raise InputError(f"unknown query parameter {name[:64]!r}; this route takes {expected}")
-        if len(request.query.getall(name)) > 1:
+        if len(request.query.getall(name)) > 1 and name != ROUTE_PARAMETER:
             raise InputError(f"query parameter {name!r} is repeated; give it once")
 
 

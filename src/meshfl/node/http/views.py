@@ -52,13 +52,16 @@ async def iterate_device_pages(node: Node) -> AsyncIterator[list[DeviceSpec]]:
         yield [spec for spec in specs[start : start + DEVICE_PAGE_SIZE] if spec.index in host.specs]
 
 
-async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSummary:
+async def build_summary(
+    node: Node, with_devices: bool = False, *, is_shared: bool = False
+) -> schema.NodeSummary:
+    """With `is_shared`, the result may cross the mesh."""
     host, config = node.host, node.config
     group_indexes: dict[tuple[Any, ...], int] = {}
     columns = schema.DeviceColumns([], [], [])
     async for specs in iterate_device_pages(node):
         for spec in specs:
-            status = node.get_status(spec)
+            status = node.get_status(spec, is_shared=is_shared)
             state = "stopped" if status is STOPPED_STATUS else status.state
             key = state, status.reason, status.epoch, status.cluster_id, status.serving
             columns.device_ids.append(spec.device_id)
