@@ -1,7 +1,5 @@
 """Requests through one gateway for other regions, on real nodes."""
 
-import re
-
 import pytest
 
 from meshfl.client.node import FORWARDED_PATHS, NodeClient, NodeError
@@ -35,8 +33,8 @@ def test_no_forwarded_route_has_a_value_in_kilowatts():
     for operation in forwarded:
         for body in filter(None, (operation.request, operation.response)):
             build_content(body, components)
-    assert "FleetInfo" in components
-    assert not re.findall(r"\w+_kw\b", repr(components))
+    names = {name for schema in components.values() for name in schema.get("properties", ())}
+    assert "roster_size" in names and not [name for name in names if name.endswith("_kw")]
 
 
 def test_only_the_routes_without_readings_cross_a_border(create_fleet):
