@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from threading import Event
 
+from meshfl.admin.registry import select_regions
 from meshfl.admin.rolling_restart import RollingRestart
 from meshfl.errors import MeshflError
 from meshfl.node.addresses import parse_address
@@ -52,6 +53,7 @@ def main() -> None:
     parser.add_argument(
         "--timeout", type=float, default=3600, help="seconds to wait after each batch"
     )
+    parser.add_argument("--region", metavar="NAME", help="default: all, one after the other")
     parser.add_argument("--concurrency", type=int, default=256, help="commands to run at once")
     parser.add_argument(
         "command",
@@ -60,12 +62,13 @@ def main() -> None:
     )
     arguments = parser.parse_args()
     try:
-        RollingRestart(arguments.state, arguments.skip, arguments.timeout).restart_fleet(
-            partial(
-                restart_nodes, command=arguments.command, concurrency=max(arguments.concurrency, 1)
-            ),
-            partial(print, flush=True),
-        )
+        concurrency = max(arguments.concurrency, 1)
+        restart_batch = partial(restart_nodes, command=arguments.command, concurrency=concurrency)
+        for name in select_regions(arguments.state, arguments.region):
+            restart = RollingRestart(arguments.state, arguments.skip, arguments.timeout, name)
+            restart.restart_fleet(
+                restart_batch, partial(print, *[f"{name}:"] * bool(name), flush=True)
+            )
     except (MeshflError, OSError) as error:
         sys.exit(f"error: {error}")
 

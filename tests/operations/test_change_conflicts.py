@@ -7,7 +7,8 @@ from msgspec import json
 
 from meshfl import api
 from meshfl.admin.life_cycle import NewDevice, enroll_devices
-from meshfl.admin.publishing import ChangeConflictError, open_fleet_change
+from meshfl.admin.publishing import ChangeConflictError
+from meshfl.admin.regional_changes import open_regional_changes
 from meshfl.admin.registry import read_registry
 from meshfl.checker.verify import verify_histories
 from meshfl.launcher.fault_commands import BlockPeers
@@ -72,8 +73,8 @@ def test_the_loser_of_a_race_changes_nothing(create_fleet):
     fleet.start_node(0)
     device_id, copy = fleet.get_device_id(0), copy_state(fleet)
     registry = read_files(copy / "operator")
-    with pytest.raises(api.MeshflError, match="undone"), open_fleet_change(copy) as change:
-        enroll_devices(change.state, [NewDevice("loser", [device_id])])
+    with pytest.raises(api.MeshflError, match="undone"), open_regional_changes(copy) as changes:
+        enroll_devices(changes.open_region(""), [NewDevice("loser", [device_id])])
         run_device_command(fleet.state, "enroll", "winner", "--neighbors", device_id)
     assert read_files(copy / "operator") == registry
     assert len(read_node_list(copy)) == 1 and not (copy / "node-1").exists()

@@ -2,8 +2,11 @@
 
 from itertools import combinations
 
+from meshfl.node.config import parse_node_number, read_node_list
 from meshfl.readings.fleet import open_fleet
 from meshfl.synthetic.generator import generate_fleet
+from tests.support.commands import run_command
+from tests.support.process_fleet import ProcessFleet
 
 
 def write_towns(directory, sizes, bridges=(), get_region=None):
@@ -21,3 +24,30 @@ def write_towns(directory, sizes, bridges=(), get_region=None):
     links += [(towns[a][i], towns[b][j]) for (a, i), (b, j) in bridges]
     (directory / "links.csv").write_text("\n".join(["source,target", *map(",".join, links)]))
     return open_fleet(directory), towns
+
+
+class TownFleet(ProcessFleet):
+    """Real nodes. The column `region` names the towns "a", "b" and so on."""
+
+    def __init__(self, directory, sizes, node_count, bridges=(), transport="stream", names="abc"):
+        self.directory, self.state, self.processes = directory, directory / "state", {}
+        _, self.towns = write_towns(
+            directory / "fleet", sizes, bridges, lambda town, _: names[town]
+        )
+        options = "--nodes", node_count, "--round-interval", 0.5, "--transport", transport
+        self.init_output = self.run_command("init", directory / "fleet", *options)
+
+    def run_command(self, *arguments):
+        result = run_command(*arguments, "--state", self.state)
+        assert result.exit_code == 0, result.output
+        return result.output
+
+    def list_nodes(self, region):
+        entries = read_node_list(self.state)
+        return [parse_node_number(entry.name) for entry in entries if entry.region == region]
+
+    def start_all(self):
+        for entry in read_node_list(self.state):
+            self.start_node(parse_node_number(entry.name))
+        for region in dict.fromkeys(entry.region for entry in read_node_list(self.state)):
+            self.wait_for_new_version(*self.list_nodes(region))

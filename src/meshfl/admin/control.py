@@ -17,6 +17,7 @@ from meshfl.admin.settings import (
 )
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeError
+from meshfl.client.regions import RegionLoop, join_fleets
 from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import build_first_roster
@@ -34,6 +35,7 @@ from meshfl.protocol.policy import (
     StartFleet,
     restarts_training,
 )
+from meshfl.protocol.regions import find_cluster_region
 from meshfl.readings.identifiers import resolve_identifiers
 
 # meshfl.api imports this module, and the operator's modules would add 0.3 s to every client.
@@ -55,6 +57,8 @@ class ControlArguments(TypedDict, total=False):
     urls: Sequence[str]
     # If the change is not in effect by then, the function returns None. It stays issued.
     wait_seconds: float
+    # Default: all regions, or that of the cluster. The result joins their epochs.
+    region: str | None
 
 
 def set_settings(
@@ -81,11 +85,12 @@ def set_settings(
             raise InputError(FROZEN_REFUSAL)
         return SetSettings(tuple(values.items()))
 
-    fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
-    if fleet and not values.items() <= fleet.changed_settings.items():
-        cause = fleet.refusal or "the change was refused, or a later one has replaced it"
-        raise InputError(f"epoch {fleet.epoch} lacks the new values: {cause}")
-    return fleet
+    def check_epoch(fleet: FleetInfo) -> None:
+        if not values.items() <= fleet.changed_settings.items():
+            cause = fleet.refusal or "the change was refused, or a later one has replaced it"
+            raise InputError(f"epoch {fleet.epoch} lacks the new values: {cause}")
+
+    return _issue_directive(Path(state_directory), build_directive, check_epoch, **arguments)
 
 
 def set_frozen(
@@ -101,6 +106,8 @@ def set_frozen(
             _find_cluster(fleet, cluster_id)
         return SetFrozen(is_frozen, cluster_id)
 
+    if cluster_id is not None:
+        arguments["region"] = _find_cluster_region(state_directory, cluster_id, arguments)
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
     # A resumed cluster may end in the same epoch.
     if fleet and is_frozen and cluster_id is not None:
@@ -123,6 +130,7 @@ def roll_back_cluster(
             raise InputError(f"{cluster_id} has no version {version}; its newest is {newest}")
         return Rollback(cluster_id, version)
 
+    arguments["region"] = _find_cluster_region(state_directory, cluster_id, arguments)
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
     rollback = _find_cluster(fleet, cluster_id).rollback if fleet else None
     if rollback and rollback.state == "failed" and rollback.version == version:
@@ -158,25 +166,34 @@ def activate_level(
             )
         return Activate(level)
 
-    fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
-    if fleet and fleet.protocol_level != level:
-        raise MeshflError(
-            f"another change came first: epoch {fleet.epoch} has level {fleet.protocol_level}"
-        )
-    return fleet
+    def check_epoch(fleet: FleetInfo) -> None:
+        if fleet.protocol_level != level:
+            raise MeshflError(
+                f"another change came first: epoch {fleet.epoch} has level {fleet.protocol_level}"
+            )
+
+    return _issue_directive(Path(state_directory), build_directive, check_epoch, **arguments)
 
 
 def start_fleet(
     state_directory: Path | str, installed_ids: Iterable[str], **arguments: Unpack[ControlArguments]
 ) -> FleetInfo | None:
-    """Run `meshfl fleet start`: begin training with only the devices `installed_ids`."""
-    from meshfl.admin.life_cycle import FleetIndex
+    """Run `meshfl fleet start`: begin training with only the devices `installed_ids`.
 
-    def build_directive(fleet: FleetInfo, registry: "Registry") -> Directive:
+    Of several regions, it starts those that have such devices and have not started yet.
+    """
+    from meshfl.admin.life_cycle import FleetIndex
+    from meshfl.admin.regional_changes import RegionalChanges
+
+    region_ids = RegionalChanges(Path(state_directory), ()).group_saved_devices(installed_ids)
+
+    def build_directive(fleet: FleetInfo, registry: "Registry") -> Directive | None:
+        if registry.region.name and fleet.epoch > 0 and not arguments.get("region"):
+            return None
         if fleet.epoch != 0:
             raise InputError(f"the fleet is at epoch {fleet.epoch}, and only epoch 0 needs a start")
         index = FleetIndex(registry)
-        device_ids = resolve_identifiers(installed_ids, index.devices)
+        device_ids = resolve_identifiers(region_ids.get(registry.region.name, ()), index.devices)
         installed = BitMap(map(index.find_device, device_ids))
         roster = build_first_roster(registry.count_initial_devices(), registry.first_roster)
         if 2 * len(installed := installed & roster) <= len(roster):
@@ -196,7 +213,18 @@ def start_fleet(
         installed.run_optimize()
         return StartFleet(installed.serialize())
 
-    return _issue_directive(Path(state_directory), build_directive, **arguments)
+    return _issue_directive(Path(state_directory), build_directive, names=region_ids, **arguments)
+
+
+def _find_cluster_region(
+    state_directory: Path | str, cluster_id: str, arguments: ControlArguments
+) -> str | None:
+    from meshfl.admin.registry import select_regions
+
+    names = select_regions(Path(state_directory), arguments.get("region"))
+    if (name := find_cluster_region(cluster_id, names)) is None:
+        raise InputError(f"no region has a cluster {cluster_id!r}; `meshfl status` lists them")
+    return name or None
 
 
 def _build_policy(registry: "Registry", fleet: FleetInfo) -> Policy:
@@ -224,33 +252,70 @@ def _find_cluster(fleet: FleetInfo, cluster_id: str) -> ClusterInfo:
 
 def _issue_directive(
     state_directory: Path,
-    build_directive: Callable[[FleetInfo, "Registry"], Directive],
+    build_directive: Callable[[FleetInfo, "Registry"], Directive | None],
+    check_epoch: Callable[[FleetInfo], None] = lambda fleet: None,
+    *,
+    names: Iterable[str] | None = None,
     urls: Sequence[str] = (),
     wait_seconds: float = DEFAULT_WAIT_SECONDS,
+    region: str | None = None,
 ) -> FleetInfo | None:
-    """Nothing is signed unless a node responds, so that no forgotten directive applies later."""
+    """Nothing is signed unless a node responds, so that no forgotten directive applies later.
+
+    `names` are the regions to use by default. A region whose directive is None stays as it is.
+    """
     from meshfl.admin.life_cycle import issue_change
-    from meshfl.admin.publishing import open_fleet_change
+    from meshfl.admin.regional_changes import create_region_loop, open_regional_changes
     from meshfl.node.changes import PolicyChange
 
-    with open_fleet_change(state_directory, urls) as change:
-        if not change.gateways:
+    loop = create_region_loop(state_directory, region)
+    if names is not None and region is None:
+        loop = RegionLoop(names)
+
+    def reach_region(name: str) -> tuple[FleetClient, FleetInfo]:
+        changes.open_region(name)
+        if not (gateways := changes.changes[name].gateways):
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
-        client = FleetClient([gateway.client for gateway in change.gateways])
-        previous = client.get_fleet()
-        directive = build_directive(previous, change.state.registry)
-        issue_change(change.state, lambda sequence: PolicyChange(sequence, directive))
-        change.state.save_registry()
-    predicted = _build_policy(change.state.registry, previous)
-    write_changed_settings(state_directory, dict(predicted.settings))
-    if not change.published_urls:
-        raise MeshflError(
-            "the change is signed and may take effect, but no node confirmed that it is stored; "
-            "check `meshfl status`, and run `meshfl device publish`"
-        )
-    if fleet := _wait_for_directive(change, client, directive, wait_seconds):
-        write_changed_settings(state_directory, fleet.changed_settings)
-    return fleet
+        client = FleetClient([gateway.client for gateway in gateways])
+        return client, client.get_fleet()
+
+    def sign_directive(name: str) -> Directive | None:
+        state = changes.open_region(name)
+        if (directive := build_directive(reached[name][1], state.registry)) is not None:
+            issue_change(state, lambda sequence: PolicyChange(sequence, directive))
+            state.save_registry()
+        return directive
+
+    def note_settings(values: Mapping[str, Any]) -> None:
+        # The file describes the whole fleet.
+        if not loop.errors and loop.names == changes.region_names:
+            write_changed_settings(state_directory, values)
+
+    def wait_for_region(name: str) -> FleetInfo | None:
+        change, (client, previous) = changes.changes[name], reached[name]
+        if (directive := directives[name]) is None:
+            return previous
+        note_settings(dict(_build_policy(change.state.registry, previous).settings))
+        if not change.published_urls:
+            raise MeshflError(
+                "the change is signed and may take effect, but no node confirmed that it is "
+                "stored; check `meshfl status`, and run `meshfl device publish`"
+            )
+        if fleet := _wait_for_directive(change, client, directive, deadline - time.monotonic()):
+            note_settings(fleet.changed_settings)
+            check_epoch(fleet)
+        return fleet
+
+    with open_regional_changes(state_directory, urls) as changes:
+        reached = loop.map_regions(reach_region, is_concurrent=True)
+        directives = loop.map_regions(sign_directive)
+        if any(isinstance(loop.errors.get(name), InputError) for name in reached):
+            loop.check_errors(is_undone=True)
+    deadline = time.monotonic() + wait_seconds
+    results = list(loop.map_regions(wait_for_region).values())
+    loop.check_errors()
+    fleets = [fleet for fleet in results if fleet]
+    return join_fleets(fleets) if fleets and len(fleets) == len(results) else None
 
 
 def _wait_for_directive(

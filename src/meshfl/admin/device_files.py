@@ -20,6 +20,7 @@ class _Row(NamedTuple):
     # Each further field is an optional column of an enrollment.
     node: str = ""
     address: str = ""
+    region: str = ""
 
 
 _OPTIONAL_COLUMNS = list(_Row._field_defaults)
@@ -58,7 +59,7 @@ def open_new_devices(
     rows = _resolve_identifiers(rows, existing_ids, revoked_ids)
     ratings_kw = _map_ratings(path, rows)
     devices: dict[str, NewDevice] = {}
-    for location, device_id, neighbors, node, address, *_ in rows:
+    for location, device_id, neighbors, node, address, region, *_ in rows:
         earlier = devices.get(device_id, NewDevice(device_id, []))
         device = devices[device_id] = NewDevice(
             device_id,
@@ -66,7 +67,10 @@ def open_new_devices(
             earlier.node_name or node or None,
             earlier.address or address or None,
             ratings_kw.get(device_id),
+            earlier.region or region or None,
         )
+        if region not in ("", device.region):
+            raise InputError(f"{location}: the rows of {device_id!r} differ in region")
         if node not in ("", device.node_name) or address not in ("", device.address):
             raise InputError(f"{location}: the rows of {device_id!r} differ in node or address")
     with _locate_field_errors(rows):

@@ -27,11 +27,13 @@ def connect_fleet(
     token: str | None = None,
     ca_file: Path | str | None = None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    region: str | None = None,
 ) -> FleetClient:
     """Return a client of `urls`, or else of all nodes of `state_directory`. Sends no request.
 
     `token` and `ca_file` default to those in `state_directory`, which also supplies the write
-    tokens of its nodes and, if its operator directory is readable, all device identifiers.
+    tokens of its nodes and, if its operator directory is readable, all device identifiers. With
+    `region`, the client's results cover only that region.
     """
     entries, load_names = [], None
     if state_directory is not None:
@@ -49,28 +51,29 @@ def connect_fleet(
     create_client = partial(
         NodeClient, token=token, ca_file=ca_file, timeout_seconds=timeout_seconds
     )
+    if region is not None and entries and not any(entry.region == region for entry in entries):
+        raise InputError(f"the fleet has no region {region!r}; `meshfl status` lists them")
     if not urls:
-        return FleetClient(
-            [
-                create_client(e.api_url, name=e.name, write_token_file=_locate_write_token(e))
-                for e in entries
-            ],
-            load_names,
-        )
+        node_regions = {
+            create_client(e.api_url, name=e.name, write_token_file=_locate_write_token(e)): e.region
+            for e in entries
+            if region in (None, e.region)
+        }
+        return FleetClient(list(node_regions), load_names, node_regions=node_regions, region=region)
     nodes = []
     for url in dict.fromkeys(url.rstrip("/") for url in urls):
         # Nodes on different machines can have the same loopback URL.
         matches = [entry for entry in entries if entry.api_url == url]
         token_file = _locate_write_token(matches[0]) if len(matches) == 1 else None
         nodes.append(create_client(url, write_token_file=token_file))
-    return FleetClient(nodes, load_names)
+    return FleetClient(nodes, load_names, region=region)
 
 
-def _load_device_names(state_directory: Path) -> DeviceNames:
+def _load_device_names(state_directory: Path, region_name: str) -> DeviceNames:
     # The registry imports cryptography, which the other queries do not need.
     from meshfl.admin.registry import read_registry
 
-    registry = read_registry(state_directory)
+    registry = read_registry(state_directory, region_name)
     return DeviceNames(registry.nodes[0].config.settings.fleet_id, registry.device_ids)
 
 

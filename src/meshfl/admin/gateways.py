@@ -89,7 +89,7 @@ def wait_for_revocations(gateways: Sequence[Gateway]) -> RevocationStatus:
 
 
 def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gateway]:
-    """Return some running nodes of this fleet, in the order of `urls` or else of nodes.json."""
+    """Return some running nodes of this region, in the order of `urls` or else of nodes.json."""
     urls = urls or [entry.api_url for entry in state.entries]
     token = files.decode_file(state.state_directory / files.API_TOKEN_FILE, bytes.decode).strip()
     ca_file = state.state_directory / files.CA_CERTIFICATE_FILE
@@ -100,7 +100,8 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
             head = client.get_changes(0, limit=0)
         except NodeError:
             return None
-        return Gateway(client, head) if head.authority_hash == authority_hash else None
+        is_own = (head.authority_hash, head.region) == (authority_hash, state.registry.region.name)
+        return Gateway(client, head) if is_own else None
 
     urls = list(dict.fromkeys(urls))
     with ThreadPoolExecutor(GATEWAY_COUNT) as executor:

@@ -27,10 +27,15 @@ class GenerationList(Struct, frozen=True, kw_only=True):
     generations: list[Generation]
 
 
+def _get_path(operator: OperatorState) -> Path:
+    region_name = operator.registry.region.name
+    return operator.state_directory / files.format_region_file(GENERATIONS_FILE, region_name)
+
+
 def read_generations(operator: OperatorState) -> list[Generation]:
     """Merge GENERATIONS_FILE into `operator.registry.generations`, and return that list."""
     registry, listed = operator.registry, []
-    if (path := operator.state_directory / GENERATIONS_FILE).exists():
+    if (path := _get_path(operator)).exists():
         listed = files.decode_file(path, msgspec.json.Decoder(GenerationList).decode).generations
     known = Generation(get_fleet_id(operator), 0), *registry.generations, *listed
     merged = {generation.fleet_id: generation for generation in known}
@@ -45,7 +50,7 @@ def get_fleet_id(operator: OperatorState) -> str:
 
 def write_generations(operator: OperatorState) -> None:
     content = msgspec.json.encode(GenerationList(generations=operator.registry.generations))
-    write_file(operator.state_directory / GENERATIONS_FILE, msgspec.json.format(content) + b"\n")
+    write_file(_get_path(operator), msgspec.json.format(content) + b"\n")
     sync_directory(operator.state_directory)
 
 

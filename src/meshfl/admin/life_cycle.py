@@ -72,6 +72,8 @@ class NewDevice(NamedTuple):
     node_name: str | None = None
     address: str | None = None
     rating_kw: float | None = None
+    # For meshfl.admin.regional_life_cycle.
+    region: str | None = None
 
 
 class FleetIndex:
@@ -422,7 +424,8 @@ def _plan_sites(
         raise FieldError(message, "address", "")
     remote_api = has_remote_api(state.registry)
     sites = plan_sites(None if hosts else len(addresses), hosts or None, api_port, remote_api)
-    owners = {r.entry.mesh_address: r.entry.name for r in others if r.entry.device_count}
+    entries = [r.entry for r in others if r.entry.device_count] + state.list_foreign_entries()
+    owners = {entry.mesh_address: entry.name for entry in entries}
     domains = {r.entry.mesh_address.rpartition(":")[0]: r.config.failure_domain for r in others}
     new_domains = count(1 + max(record.config.failure_domain for record in nodes))
     for number, site in enumerate(sites):
@@ -432,9 +435,7 @@ def _plan_sites(
         host = address.rpartition(":")[0] if hosts else address
         sites[number] = site._replace(failure_domain=domains.setdefault(host, next(new_domains)))
     fleet_port = None if api_port else urlsplit((replaced_entry or nodes[0].entry).api_url).port
-    return _assign_api_ports(
-        sites, addresses, [r.entry for r in others if r.entry.device_count], fleet_port
-    )
+    return _assign_api_ports(sites, addresses, entries, fleet_port)
 
 
 def _assign_api_ports(

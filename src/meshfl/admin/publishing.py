@@ -4,9 +4,8 @@ A command first adopts the changes that other copies have issued, and only then 
 """
 
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
@@ -47,29 +46,40 @@ class ChangeConflictError(MeshflError):
 class FleetChange:
     state: OperatorState
     gateways: list[Gateway]
-    # The nodes that have stored the change, once `open_fleet_change` has ended.
+    # The nodes that have stored the change, after `finish_change`.
     published_urls: list[str] = field(default_factory=list)
+    # The content of the registry's file, and the node.toml of each node, before the change.
+    saved_registry: bytes = b""
+    config_paths: set[str] = field(default_factory=set)
 
 
-@contextmanager
-def open_fleet_change(state_directory: Path, urls: Sequence[str] = ()) -> Iterator[FleetChange]:
-    """Catch up, let the caller issue and save changes, then publish them or else undo them."""
-    with open_operator_state(state_directory) as state:
-        saved_registry = state.registry_path.read_bytes()
-        change = FleetChange(state, _select_generation(state, find_gateways(state, urls)))
-        catch_up_registry(state, change.gateways)
-        config_paths = {entry.config for entry in state.entries}
-        yield change
-        try:
-            change.published_urls = _send_changes(state, change.gateways)
-        except ChangeConflictError:
-            state.restore_registry(saved_registry)
-            for path in {entry.config for entry in state.entries} - config_paths:
-                shutil.rmtree(Path(path).parent)
-            raise MeshflError(
-                "another copy of the state directory has just issued a change, so this one was "
-                "undone; repeat the command"
-            ) from None
+def begin_change(state: OperatorState, urls: Sequence[str] = ()) -> FleetChange:
+    """Catch up. The caller then issues and saves changes."""
+    saved_registry = state.registry_path.read_bytes()
+    gateways = _select_generation(state, find_gateways(state, urls))
+    catch_up_registry(state, gateways)
+    return FleetChange(state, gateways, [], saved_registry, {e.config for e in state.entries})
+
+
+def finish_change(change: FleetChange) -> None:
+    """Publish the changes, or else undo them."""
+    try:
+        change.published_urls = _send_changes(change.state, change.gateways)
+    except ChangeConflictError:
+        undo_change(change)
+        raise MeshflError(
+            "another copy of the state directory has just issued a change, so this one was "
+            "undone; repeat the command"
+        ) from None
+
+
+def undo_change(change: FleetChange) -> None:
+    """Undo what the caller of `begin_change` has saved."""
+    state = change.state
+    if state.registry_path.read_bytes() != change.saved_registry:
+        state.restore_registry(change.saved_registry)
+        for path in {entry.config for entry in state.entries} - change.config_paths:
+            shutil.rmtree(Path(path).parent)
 
 
 def publish_changes(state: OperatorState, urls: Sequence[str] = ()) -> list[str]:
@@ -78,10 +88,13 @@ def publish_changes(state: OperatorState, urls: Sequence[str] = ()) -> list[str]
 
 
 def synchronize_changes(
-    state_directory: Path, urls: Sequence[str] = (), kept_side: KeptSide | None = None
+    state_directory: Path,
+    urls: Sequence[str] = (),
+    kept_side: KeptSide | None = None,
+    region_name: str = "",
 ) -> tuple[FleetChange, int]:
     """Run `meshfl device publish`. Return its result and the number of adopted changes."""
-    with open_operator_state(state_directory) as state:
+    with open_operator_state(state_directory, region_name) as state:
         gateways = _select_generation(state, find_gateways(state, urls), may_adopt=True)
         if kept_side and not gateways:
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
@@ -94,7 +107,7 @@ def synchronize_changes(
             issue_resolution(state, max(terms) + 1)
             for directory in filter(Path.exists, discarded_directories):
                 directory.rename(directory.with_name(f"discarded-{max(terms)}-{directory.name}"))
-        if adopted_count:
+        if adopted_count and not region_name:
             fleets = (gateway.client.get_fleet() for gateway in gateways)
             newest = max(fleets, key=lambda fleet: fleet.epoch)
             write_changed_settings(state_directory, newest.changed_settings)

@@ -15,7 +15,8 @@ Source = tuple[int, bytes]
 
 
 def format_cluster_prefix(generation: Generation) -> str:
-    return f"g{generation.fleet_id[:8]}-"
+    region_key = generation.fleet_id.partition(":")[2]
+    return f"{region_key and region_key + '-'}g{generation.fleet_id[:8]}-"
 
 
 def select_source(

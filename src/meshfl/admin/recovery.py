@@ -68,6 +68,7 @@ from meshfl.protocol.records import (
     compute_hash,
     decode_indexes,
 )
+from meshfl.protocol.regions import format_fleet_id
 
 # More epoch numbers than a generation can use: 31 years at 1,000 epochs a second, or a million
 # fleet-wide restarts, each of which skips up to a million numbers.
@@ -105,16 +106,17 @@ def recover_fleet(
     data_directories: Sequence[Path] = (),
     *,
     source_versions: Mapping[str, int] = {},
+    region_name: str = "",
     dry_run: bool = False,
     report_progress: Callable[[str], None] = lambda message: None,
 ) -> RecoveryResult:
-    """Start a new generation. `data_directories` names the nodes that will run it.
+    """Start a new generation of one region. `data_directories` names the nodes that will run it.
 
     The default is every node whose data directory in `state_directory` has been used. Other
     data directories in `state_directory` contribute their models and become replacements.
     `source_versions` gives, by cluster identifier, the version to train from, as a rollback would.
     """
-    with open_operator_state(state_directory) as operator, ExitStack() as locks:
+    with open_operator_state(state_directory, region_name) as operator, ExitStack() as locks:
         generations, change_count = read_generations(operator), -1
         fleet_ids = [generation.fleet_id for generation in generations]
         # Adopted changes can name further node directories.
@@ -145,7 +147,9 @@ def recover_fleet(
         source = SourceEpoch(
             source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads, targets
         )
-        generation = Generation(secrets.token_hex(8), first_epoch, source)
+        generation = Generation(
+            format_fleet_id(secrets.token_hex(8), region_name), first_epoch, source
+        )
         generations.append(generation)
         survivors = [limit_models(s, find_max_valid_version(s, generations)) for s in survivors]
         voters = select_voters(operator, survivors)
@@ -193,12 +197,14 @@ def recover_fleet(
     )
 
 
-def rejoin_directories(state_directory: Path, data_directories: Sequence[Path]) -> list[str]:
+def rejoin_directories(
+    state_directory: Path, data_directories: Sequence[Path], region_name: str = ""
+) -> list[str]:
     """Make directories of previous generations replacements in the current one.
 
     Return the names of their nodes. The other nodes may keep running.
     """
-    with open_operator_state(state_directory) as operator, ExitStack() as locks:
+    with open_operator_state(state_directory, region_name) as operator, ExitStack() as locks:
         generations = read_generations(operator)
         fleet_ids = [generation.fleet_id for generation in generations]
         if fleet_ids[-1] != get_fleet_id(operator):

@@ -3,7 +3,7 @@
 import time
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
@@ -281,13 +281,29 @@ def list_region_names(state_directory: Path) -> list[str]:
     return decode_file(path, json.Decoder(list[str]).decode) if path.exists() else [""]
 
 
+def select_regions(state_directory: Path, region_name: str | None) -> list[str]:
+    """Return the region of --region, or else all."""
+    names = list_region_names(state_directory)
+    if region_name is None or region_name in names:
+        return names if region_name is None else [region_name]
+    problem = f"has no region {region_name!r}" if region_name else "has several regions"
+    choices = f"one of {format_names(list(map(repr, names)))}" if any(names) else "no name"
+    raise InputError(f"{state_directory} {problem}; pass {choices} with --region")
+
+
 def read_registry(state_directory: Path, region_name: str = "") -> Registry:
-    if region_name not in (names := list_region_names(state_directory)):
-        problem = f"has no region {region_name!r}" if region_name else "has several regions"
-        choices = f"one of {format_names(list(map(repr, names)))}" if any(names) else "no name"
-        raise InputError(f"{state_directory} {problem}; pass {choices} with --region")
+    [name] = select_regions(state_directory, region_name)
+    return decode_file(get_registry_path(state_directory, name), msgpack.Decoder(Registry).decode)
+
+
+class _DeviceList(Struct):
+    device_ids: list[str | None]
+
+
+def read_device_ids(state_directory: Path, region_name: str) -> list[str | None]:
+    """Return Registry.device_ids, without decoding the nodes."""
     path = get_registry_path(state_directory, region_name)
-    return decode_file(path, msgpack.Decoder(Registry).decode)
+    return decode_file(path, msgpack.Decoder(_DeviceList).decode).device_ids
 
 
 def _adopt_edited_config(registry: Registry) -> None:
@@ -304,19 +320,34 @@ def _adopt_edited_config(registry: Registry) -> None:
 @contextmanager
 def open_operator_state(state_directory: Path, region_name: str = "") -> Iterator[OperatorState]:
     """Lock and read the operator's files. The caller saves its changes with `save_registry`."""
-    state_directory = state_directory.absolute()
-    directory = state_directory / files.OPERATOR_DIRECTORY
+    with lock_operator_directory(state_directory):
+        yield load_operator_state(state_directory, region_name)
+
+
+def lock_operator_directory(state_directory: Path) -> AbstractContextManager[None]:
+    # For a directory without the operator's keys, this raises the error that names them.
+    _read_authority(state_directory.absolute())
+    return lock_directory(state_directory.absolute() / files.OPERATOR_DIRECTORY)
+
+
+def _read_authority(state_directory: Path) -> Authority:
     certificate_pem = decode_file(state_directory / files.CA_CERTIFICATE_FILE, bytes)
-    authority = decode_file(
-        directory / AUTHORITY_KEY_FILE, lambda key_pem: decode_authority(key_pem, certificate_pem)
+    key_path = state_directory / files.OPERATOR_DIRECTORY / AUTHORITY_KEY_FILE
+    return decode_file(key_path, lambda key_pem: decode_authority(key_pem, certificate_pem))
+
+
+def load_operator_state(state_directory: Path, region_name: str) -> OperatorState:
+    """The caller holds `lock_operator_directory`."""
+    state_directory = state_directory.absolute()
+    authority, registry = (
+        _read_authority(state_directory),
+        read_registry(state_directory, region_name),
     )
-    with lock_directory(directory):
-        registry = read_registry(state_directory, region_name)
-        authority = Authority(authority.key, authority.certificate, region_name)
-        # A revocation must exceed the serial numbers that another copy has issued, of which only
-        # the clock may tell.
-        registry.last_serial = max(registry.last_serial, time.time_ns() // 1000)
-        for record in registry.nodes:
-            record.entry = record.entry.relocate(state_directory)
-        _adopt_edited_config(registry)
-        yield OperatorState(state_directory, authority, registry)
+    # A revocation must exceed the serial numbers that another copy has issued, of which only the
+    # clock may tell.
+    registry.last_serial = max(registry.last_serial, time.time_ns() // 1000)
+    for record in registry.nodes:
+        record.entry = record.entry.relocate(state_directory)
+    _adopt_edited_config(registry)
+    authority = Authority(authority.key, authority.certificate, region_name)
+    return OperatorState(state_directory, authority, registry)

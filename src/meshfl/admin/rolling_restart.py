@@ -25,9 +25,14 @@ MAX_POLLS_PER_SECOND = 500
 
 class RollingRestart:
     def __init__(
-        self, state_directory: Path, skipped_names: Collection[str], timeout_seconds: float
+        self,
+        state_directory: Path,
+        skipped_names: Collection[str],
+        timeout_seconds: float,
+        region_name: str = "",
     ) -> None:
-        registry = read_registry(state_directory)
+        """It restarts the nodes of one region."""
+        registry = read_registry(state_directory, region_name)
         clients = {client.name: client for client in connect_fleet(state_directory).nodes}
         if unknown_names := set(skipped_names) - clients.keys():
             raise InputError(f"--skip names unknown nodes: {', '.join(sorted(unknown_names))}")

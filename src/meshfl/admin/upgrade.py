@@ -7,7 +7,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.generations import read_generations
-from meshfl.admin.registry import open_operator_state
+from meshfl.admin.registry import list_region_names, open_operator_state
 from meshfl.admin.tokens import ensure_token
 from meshfl.node import config as files
 from meshfl.node.config import NodeConfig, TransportName
@@ -24,8 +24,16 @@ def upgrade_state(state_directory: Path, transport: TransportName | None = None)
 
     It replaces no token, so it can be repeated, also while nodes run.
     """
+    names = list_region_names(state_directory)
+    results = [_upgrade_region(state_directory, name, transport) for name in names]
+    return results[0]._replace(new_token_count=sum(result.new_token_count for result in results))
+
+
+def _upgrade_region(
+    state_directory: Path, region_name: str, transport: TransportName | None
+) -> UpgradeResult:
     new_token_count = 0
-    with open_operator_state(state_directory) as state:
+    with open_operator_state(state_directory, region_name) as state:
         digest = ensure_token(state_directory / files.METRICS_TOKEN_FILE)
 
         def upgrade_config(config: NodeConfig) -> NodeConfig:

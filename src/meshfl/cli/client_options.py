@@ -34,6 +34,9 @@ TimeoutOption = Annotated[
     float,
     typer.Option("--timeout", metavar="SECONDS", min=0.01, max=3600, help="Timeout per node."),
 ]
+RegionOption = Annotated[
+    str | None, typer.Option("--region", metavar="NAME", help="Only this region. Default: all.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
@@ -44,6 +47,7 @@ def create_client(
     token_file: Path | None,
     ca_file: Path | None,
     timeout_seconds: float,
+    region: str | None = None,
 ) -> FleetClient:
     return connect_fleet(
         state_directory,
@@ -51,6 +55,7 @@ def create_client(
         token=read_token(token_file) if token_file else token,
         ca_file=ca_file,
         timeout_seconds=timeout_seconds,
+        region=region,
     )
 
 

@@ -1,22 +1,28 @@
 """`meshfl device`."""
 
 import shlex
+from collections import defaultdict
 from contextlib import nullcontext
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from meshfl.cli.client_options import RegionOption
 from meshfl.cli.inspect_command import run_list, run_show
 from meshfl.cli.operator_options import (
     ForceOption,
     StateOption,
     UrlOption,
     change_fleet,
-    report_change,
+    format_region_label,
     report_publication,
 )
+from meshfl.client.regions import RegionLoop
 from meshfl.errors import InputError
+
+if TYPE_CHECKING:
+    from meshfl.admin.publishing import FleetChange
 
 app = typer.Typer(no_args_is_help=True, help="Inspect or change the devices of a running fleet.")
 app.command("list")(run_list)
@@ -55,31 +61,44 @@ def run_enroll(
         typer.Option(
             "--from",
             metavar="FILE",
-            help="Table of many devices: device_id, neighbors, and optionally node or address, and "
-            "rating_kw.",
+            help="Table of many devices: device_id, neighbors, and optionally node or address, "
+            "rating_kw and region.",
         ),
     ] = None,
     api_port: ApiPortOption = None,
+    region: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME", help="Default: that of its node, or of most of its neighbors."
+        ),
+    ] = None,
     urls: UrlOption = None,
 ) -> None:
     """Add devices in one signed change. Their neighbors need no new configuration."""
     from meshfl.admin.device_files import open_new_devices, resolve_new_device
-    from meshfl.admin.life_cycle import FleetIndex, NewDevice, enroll_devices
+    from meshfl.admin.life_cycle import NewDevice
     from meshfl.admin.mesh_graph import find_unattached_devices
+    from meshfl.admin.regional_life_cycle import enroll_devices, find_reusable_identifiers
     from meshfl.client.status import format_names
     from meshfl.node.config import RATINGS_FILE
 
-    if (device_id is None) == (path is None) or (path and (neighbors or node or address)):
+    if (device_id is None) == (path is None) or (path and (neighbors or node or address or region)):
         raise InputError("give either DEVICE_ID with --neighbors, or --from FILE")
-    with change_fleet(state, urls) as operator:
-        known_ids = operator.registry.device_ids
-        revoked_ids = FleetIndex(operator.registry).find_reusable_identifiers()
+    with change_fleet(state, urls) as changes:
+        if not any(changes.region_names):
+            changes.open_region("")
+        known_ids, revoked_ids = changes.list_all_device_ids(), find_reusable_identifiers(changes)
         if path:
             with open_new_devices(path, known_ids, revoked_ids) as devices:
-                entries = enroll_devices(operator, devices, api_port)
+                entries = enroll_devices(changes, devices, api_port)
             print(f"Enrolled devices: {len(entries):,}. Their nodes: {len(set(entries)):,}.")
             if any(device.node_name is None for device in devices):
-                print(f"New nodes are at the end of {state / 'nodes.json'}, in the file's order.")
+                location = (
+                    "with the highest numbers of each region in"
+                    if entries[0].region
+                    else "at the end of"
+                )
+                print(f"New nodes are {location} {state / 'nodes.json'}, in the file's order.")
             pairs = zip(devices, entries, strict=True)
             if configs := {e.config for d, e in pairs if d.node_name and d.rating_kw}:
                 _report_ratings(sorted(Path(config).with_name(RATINGS_FILE) for config in configs))
@@ -91,10 +110,14 @@ def run_enroll(
                 )
             return
         device = resolve_new_device(
-            NewDevice(device_id or "", neighbors or (), node, address), known_ids, revoked_ids
+            NewDevice(device_id or "", neighbors or (), node, address, region=region),
+            known_ids,
+            revoked_ids,
         )
-        [entry] = enroll_devices(operator, [device], api_port)
+        [entry] = enroll_devices(changes, [device], api_port)
         print(f"Enrolled {device.device_id} on {entry.name} ({entry.api_url}).")
+        if entry.region:
+            print(f"It is in the region {entry.region!r}. Neighbors elsewhere get border links.")
         if node is None:
             print(f"Start it with: meshfl node {shlex.quote(entry.config)}")
 
@@ -113,11 +136,19 @@ def run_rate(
 ) -> None:
     """Set the transformers' ratings for `meshfl overloads`. They never cross the mesh."""
     from meshfl.admin.device_files import open_ratings
-    from meshfl.admin.life_cycle import rate_devices
-    from meshfl.admin.registry import open_operator_state
+    from meshfl.admin.life_cycle import FleetIndex, rate_devices
+    from meshfl.admin.regional_changes import RegionalChanges
+    from meshfl.admin.registry import load_operator_state, lock_operator_directory
 
-    with open_ratings(path) as ratings_kw, open_operator_state(state) as operator:
-        _report_ratings(rate_devices(operator, ratings_kw))
+    with open_ratings(path) as ratings_kw, lock_operator_directory(state):
+        groups, paths = RegionalChanges(state, ()).group_saved_devices(ratings_kw), []
+        states = {name: load_operator_state(state, name) for name in groups}
+        # An unknown device must leave all regions unchanged.
+        for name, operator in states.items():
+            list(map(FleetIndex(operator.registry).find_device, groups[name]))
+        for name, operator in states.items():
+            paths += rate_devices(operator, {key: ratings_kw[key] for key in groups[name]})
+    _report_ratings(paths)
 
 
 def _report_ratings(paths: list[Path]) -> None:
@@ -143,11 +174,11 @@ def run_replace(
 
     A device that shares its node with others restarts there with empty protocol state instead.
     """
-    from meshfl.admin.life_cycle import replace_device
+    from meshfl.admin.regional_life_cycle import replace_device
 
-    with change_fleet(state, urls) as operator:
+    with change_fleet(state, urls) as changes:
         entry = replace_device(
-            operator, device_id, whole_node=whole_node, address=address, api_port=api_port
+            changes, device_id, whole_node=whole_node, address=address, api_port=api_port
         )
         if entry is None:
             print(f"{device_id} rejoins from its present node with empty protocol state.")
@@ -168,37 +199,43 @@ def run_revoke(
 ) -> None:
     """Exclude devices for good. A node's certificate is revoked with its last device."""
     from meshfl.admin.device_files import open_device_ids
-    from meshfl.admin.gateways import RevocationStatus, wait_for_revocations
-    from meshfl.admin.life_cycle import revoke_devices
-    from meshfl.admin.publishing import open_fleet_change
+    from meshfl.admin.regional_life_cycle import revoke_devices
 
     if (device_id is None) == (path is None):
         raise InputError("give either DEVICE_ID or --from FILE")
     selection = open_device_ids(path) if path else nullcontext([device_id or ""])
-    with selection as device_ids, open_fleet_change(state, urls or ()) as change:
-        previous_count = change.state.registry.device_ids.count(None)
-        entries = revoke_devices(change.state, device_ids, force=force)
+    with selection as device_ids, change_fleet(state, urls) as changes:
+        results = revoke_devices(changes, device_ids, force=force)
+        entries = [entry for _, region_entries in results.values() for entry in region_entries]
         if path:
-            revoked_count = change.state.registry.device_ids.count(None) - previous_count
+            revoked_count = sum(count for count, _ in results.values())
             print(f"Revoked {revoked_count:,} devices on {len(entries):,} nodes.")
         else:
             [entry] = entries
             print(f"Revoked {device_id}; {entry.name} has {entry.device_count} devices left.")
-    report_change(change)
+    RegionLoop(results).map_regions(
+        lambda name: _report_revocation(changes.changes[name]), is_concurrent=True
+    )
+
+
+def _report_revocation(change: "FleetChange") -> None:
+    from meshfl.admin.gateways import RevocationStatus, wait_for_revocations
+
     gateways = [g for g in change.gateways if g.client.url in change.published_urls]
+    label = format_region_label(change)
     if (status := wait_for_revocations(gateways)) is RevocationStatus.COMMITTED:
-        print("An epoch has committed the revocation.")
+        typer.echo(f"{label}An epoch has committed the revocation.")
     elif status is RevocationStatus.NOT_IN_ROSTER:
         typer.echo(
-            "warning: no epoch followed the revocation, and the reached nodes do not list the "
-            "devices as voters; if they had joined, restart no nodes until `meshfl status` shows "
-            "the smaller roster",
+            f"warning: {label}no epoch followed the revocation, and the reached nodes do not list "
+            "the devices as voters; if they had joined, restart no nodes until `meshfl status` "
+            "shows the smaller roster",
             err=True,
         )
     else:
         typer.echo(
-            "warning: no epoch has committed the revocation yet, so the devices count as absent "
-            "voters; restart no nodes until `meshfl status` shows the smaller roster",
+            f"warning: {label}no epoch has committed the revocation yet, so the devices count as "
+            "absent voters; restart no nodes until `meshfl status` shows the smaller roster",
             err=True,
         )
 
@@ -213,18 +250,32 @@ def run_publish(
             "--keep", help="End a conflict: keep the changes of this copy, or those of the fleet."
         ),
     ] = None,
+    region: RegionOption = None,
 ) -> None:
-    """Exchange signed changes with running nodes, in both directions. Exits 1 if none responds."""
+    """Exchange signed changes with running nodes, in both directions.
+
+    Exits 1 if no node of some region responds.
+    """
     from meshfl.admin.life_cycle import describe_revoked_keys, list_nodes_with_revoked_keys
     from meshfl.admin.publishing import synchronize_changes
+    from meshfl.admin.regional_changes import create_region_loop
 
-    change, adopted_count = synchronize_changes(state, urls or (), kept_side)
-    if adopted_count:
-        print(f"Adopted {adopted_count:,} changes that another copy of {state} issued.")
-    report_publication(change)
-    if names := list_nodes_with_revoked_keys(change.state.registry):
-        typer.echo(f"warning: {describe_revoked_keys(names)}", err=True)
-    raise typer.Exit(0 if change.published_urls else 1)
+    def publish_region(name: str) -> bool:
+        change, adopted_count = synchronize_changes(state, urls or (), kept_side, name)
+        if adopted_count:
+            label = format_region_label(change)
+            print(f"{label}Adopted {adopted_count:,} changes that another copy of {state} issued.")
+        report_publication(change)
+        if names := list_nodes_with_revoked_keys(change.state.registry):
+            typer.echo(f"warning: {describe_revoked_keys(names)}", err=True)
+        return bool(change.published_urls)
+
+    loop = create_region_loop(state, region)
+    if kept_side and len(loop.names) > 1:
+        raise InputError("a conflict concerns one region; pass --region NAME with --keep")
+    outcomes = loop.map_regions(publish_region)
+    loop.check_errors()
+    raise typer.Exit(0 if all(outcomes.values()) else 1)
 
 
 @app.command("renew")
@@ -242,15 +293,21 @@ def run_renew(
     """Write new certificates for the nodes' present keys."""
     from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS
     from meshfl.admin.life_cycle import renew_certificates
-    from meshfl.admin.publishing import open_fleet_change
+    from meshfl.admin.regional_changes import open_regional_changes
+    from meshfl.admin.regional_life_cycle import map_node_regions
 
-    with open_fleet_change(state, urls or ()) as change:
-        paths = renew_certificates(change.state, nodes or (), days or DEFAULT_VALIDITY_DAYS)
+    with open_regional_changes(state, urls or ()) as changes:
+        node_regions, groups, paths = map_node_regions(state), defaultdict(list), []
+        for node in nodes or ():
+            groups[node_regions.get(node, changes.region_names[0])].append(node)
+        for name, operator in changes.open_regions(groups or changes.region_names).items():
+            paths += renew_certificates(operator, groups[name], days or DEFAULT_VALIDITY_DAYS)
     print(*paths, sep="\n")
     print("Copy each file into its node's directory. A running node loads it within seconds.")
-    if not change.gateways:
+    for change in (change for change in changes.changes.values() if not change.gateways):
         typer.echo(
-            "warning: no running node was reached; a key that another copy of the state directory "
-            "has revoked stays refused with its new certificate",
+            f"warning: {format_region_label(change)}no running node was reached; a key that "
+            "another copy of the state directory has revoked stays refused with its new "
+            "certificate",
             err=True,
         )

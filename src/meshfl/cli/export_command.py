@@ -53,6 +53,7 @@ def run_export(
     ] = None,
     state_directory: options.StateOption = None,
     urls: options.UrlOption = None,
+    region: options.RegionOption = None,
     token: options.TokenOption = None,
     token_file: options.TokenFileOption = None,
     ca_file: options.CaFileOption = None,
@@ -81,9 +82,9 @@ def run_export(
                     err=True,
                 )
         else:
-            source = VersionCatalog(
-                options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
-            )
+            credentials = token, token_file, ca_file
+            client = options.create_client(state_directory, urls, *credentials, timeout, region)
+            source = VersionCatalog(client, cluster_id)
         versions, gaps, warnings = source.find_versions(selection)
         for warning in warnings:
             typer.echo(f"warning: {warning}", err=True)

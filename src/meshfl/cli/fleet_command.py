@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from meshfl.admin.settings import DEFAULT_WAIT_SECONDS, parse_assignments
+from meshfl.cli.client_options import RegionOption
 from meshfl.cli.operator_options import StateOption, UrlOption
 from meshfl.client.schema import FleetInfo
 
@@ -31,12 +32,15 @@ def run_set(
     state: StateOption,
     urls: UrlOption = None,
     wait: WaitOption = DEFAULT_WAIT_SECONDS,
+    region: RegionOption = None,
 ) -> None:
     """Change settings on all devices. With another horizon or model, training starts anew."""
     from meshfl.admin import control
 
     values = parse_assignments(assignments)
-    _report_outcome(control.set_settings(state, values, urls=urls or (), wait_seconds=wait))
+    _report_outcome(
+        control.set_settings(state, values, urls=urls or (), wait_seconds=wait, region=region)
+    )
 
 
 @app.command("freeze", help="Keep the present models until `resume`.")
@@ -47,12 +51,15 @@ def run_freeze_or_resume(
     cluster_id: ClusterOption = None,
     urls: UrlOption = None,
     wait: WaitOption = DEFAULT_WAIT_SECONDS,
+    region: RegionOption = None,
 ) -> None:
     from meshfl.admin import control
 
     is_frozen = context.info_name == "freeze"
     _report_outcome(
-        control.set_frozen(state, is_frozen, cluster_id, urls=urls or (), wait_seconds=wait)
+        control.set_frozen(
+            state, is_frozen, cluster_id, urls=urls or (), wait_seconds=wait, region=region
+        )
     )
 
 
@@ -63,12 +70,13 @@ def run_rollback(
     version: Annotated[int, typer.Option(metavar="N", help="One of its saved versions.")],
     urls: UrlOption = None,
     wait: WaitOption = DEFAULT_WAIT_SECONDS,
+    region: RegionOption = None,
 ) -> None:
     """Commit an earlier model of a cluster as its new version. Freeze it first to keep that."""
     from meshfl.admin import control
 
     fleet = control.roll_back_cluster(
-        state, cluster_id, version, urls=urls or (), wait_seconds=wait
+        state, cluster_id, version, urls=urls or (), wait_seconds=wait, region=region
     )
     _report_outcome(fleet)
     if fleet and not any(c.frozen for c in fleet.clusters if c.cluster_id == cluster_id):
@@ -81,11 +89,14 @@ def run_activate(
     level: Annotated[int, typer.Option(min=1, metavar="N", help="The new protocol level.")],
     urls: UrlOption = None,
     wait: WaitOption = DEFAULT_WAIT_SECONDS,
+    region: RegionOption = None,
 ) -> None:
     """Raise the protocol level once enough devices have it. No node can be downgraded then."""
     from meshfl.admin import control
 
-    _report_outcome(control.activate_level(state, level, urls=urls or (), wait_seconds=wait))
+    _report_outcome(
+        control.activate_level(state, level, urls=urls or (), wait_seconds=wait, region=region)
+    )
 
 
 @app.command("start")
@@ -97,17 +108,22 @@ def run_start(
     ],
     urls: UrlOption = None,
     wait: WaitOption = DEFAULT_WAIT_SECONDS,
+    region: RegionOption = None,
 ) -> None:
     """Begin training although up to half of the provisioned devices are not installed yet."""
     from meshfl.admin import control
     from meshfl.admin.device_files import read_device_ids
 
     device_ids = read_device_ids(installed)
-    _report_outcome(control.start_fleet(state, device_ids, urls=urls or (), wait_seconds=wait))
+    _report_outcome(
+        control.start_fleet(state, device_ids, urls=urls or (), wait_seconds=wait, region=region)
+    )
 
 
 def _report_outcome(fleet: FleetInfo | None) -> None:
     if fleet is None:
         print("Published, but not yet in effect. `meshfl status` shows what the fleet waits for.")
+    elif fleet.region_names and not fleet.region:
+        print("In effect in all regions.")
     else:
         print(f"In effect at epoch {fleet.epoch}.")

@@ -22,6 +22,7 @@ def run_forecast(
     as_json: options.JsonOption = False,
     state_directory: options.StateOption = None,
     urls: options.UrlOption = None,
+    region: options.RegionOption = None,
     token: options.TokenOption = None,
     token_file: options.TokenFileOption = None,
     ca_file: options.CaFileOption = None,
@@ -34,7 +35,9 @@ def run_forecast(
         or (all_devices and as_json)
     ):
         raise InputError("give either DEVICE_ID [--json], or --all --output FILE")
-    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    client = options.create_client(
+        state_directory, urls, token, token_file, ca_file, timeout, region
+    )
     if output_path is not None:
         export_forecasts(client, output_path)
         return

@@ -8,7 +8,7 @@ import typer
 from meshfl.cli import client_options as options
 from meshfl.client.inspection import describe_absence
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
-from meshfl.errors import InputError
+from meshfl.errors import InputError, MeshflError
 
 
 def run_list(
@@ -17,6 +17,7 @@ def run_list(
     ] = False,
     state_directory: options.StateOption = None,
     urls: options.UrlOption = None,
+    region: options.RegionOption = None,
     as_json: options.JsonOption = False,
     token: options.TokenOption = None,
     token_file: options.TokenFileOption = None,
@@ -26,7 +27,9 @@ def run_list(
     """Name the voters that missed the proposer's last wave, and for how long they are absent."""
     if not is_absent:
         raise InputError("pass --absent; `meshfl status` counts the devices that answer")
-    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    client = options.create_client(
+        state_directory, urls, token, token_file, ca_file, timeout, region
+    )
     absences = client.list_absent_devices()
     if as_json:
         options.print_json(absences.devices)
@@ -36,6 +39,7 @@ def run_list(
         # A rich table takes a minute for 100,000 rows.
         for device in absences.devices:
             name = device.device_id or f"index {device.index}"
+            name += f" (region {device.region!r})" if device.region else ""
             print(f"{name}: absent for {describe_absence(device)}")
     if not absences.has_quorum:
         typer.echo(
@@ -49,6 +53,8 @@ def run_list(
             "--state with the operator's current state directory",
             err=True,
         )
+    if absences.gaps:
+        raise MeshflError(f"the result is incomplete: {'; '.join(absences.gaps)}")
 
 
 def run_show(

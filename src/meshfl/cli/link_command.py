@@ -1,5 +1,6 @@
 """`meshfl link`."""
 
+import shlex
 from typing import Annotated
 
 import typer
@@ -15,12 +16,27 @@ DevicesArgument = Annotated[
 
 @app.command("add")
 def run_add(device_ids: DevicesArgument, state: StateOption, urls: UrlOption = None) -> None:
-    """Make two devices mesh neighbors."""
-    from meshfl.admin.life_cycle import change_link
+    """Make two devices mesh neighbors. Between two regions, this creates a border link."""
+    from meshfl.admin.regional_life_cycle import change_link
 
-    with change_fleet(state, urls) as operator:
-        change_link(operator, device_ids, is_added=True)
+    with change_fleet(state, urls) as changes:
+        (first, second), moved_devices = change_link(changes, device_ids, is_added=True)
         print(f"Linked {device_ids[0]} and {device_ids[1]}.")
+        if first != second:
+            print(
+                f"This is a border link between the regions {first!r} and {second!r}. Their logs "
+                "never merge: each keeps its own quorum and models."
+            )
+        for device_id, entry in moved_devices.items():
+            print(f"{device_id} leaves its small island's region for {first!r}, on {entry.name}.")
+            if entry.device_count == 1:
+                print(f"Start it with: meshfl node {shlex.quote(entry.config)}")
+        if moved_devices:
+            typer.echo(
+                "warning: readings that were posted to these devices stay in their former data "
+                "directories; post them again, or the devices start from their reading files",
+                err=True,
+            )
 
 
 @app.command("remove")
@@ -31,8 +47,8 @@ def run_remove(
     urls: UrlOption = None,
 ) -> None:
     """Remove the link between two devices."""
-    from meshfl.admin.life_cycle import change_link
+    from meshfl.admin.regional_life_cycle import change_link
 
-    with change_fleet(state, urls) as operator:
-        change_link(operator, device_ids, is_added=False, force=force)
+    with change_fleet(state, urls) as changes:
+        change_link(changes, device_ids, is_added=False, force=force)
         print(f"Unlinked {device_ids[0]} and {device_ids[1]}.")

@@ -10,7 +10,7 @@ import typer
 
 if TYPE_CHECKING:
     from meshfl.admin.publishing import FleetChange
-    from meshfl.admin.registry import OperatorState
+    from meshfl.admin.regional_changes import RegionalChanges
 
 StateOption = Annotated[
     Path, typer.Option("--state", metavar="DIR", help="State directory with the operator's keys.")
@@ -27,12 +27,19 @@ ForceOption = Annotated[
 
 
 @contextmanager
-def change_fleet(state: Path, urls: list[str] | None) -> Iterator["OperatorState"]:
-    from meshfl.admin.publishing import open_fleet_change
+def change_fleet(state: Path, urls: list[str] | None) -> Iterator["RegionalChanges"]:
+    """Report each region in which the caller has signed a change."""
+    from meshfl.admin.regional_changes import open_regional_changes
 
-    with open_fleet_change(state, urls or ()) as change:
-        yield change.state
-    report_change(change)
+    with open_regional_changes(state, urls or ()) as changes:
+        yield changes
+    for change in changes.list_signed():
+        report_change(change)
+
+
+def format_region_label(change: "FleetChange") -> str:
+    name = change.state.registry.region.name
+    return name and f"region {name!r}: "
 
 
 def report_change(change: "FleetChange") -> None:
@@ -43,9 +50,9 @@ def report_change(change: "FleetChange") -> None:
 
 
 def report_publication(change: "FleetChange") -> None:
-    reached_urls = change.published_urls
+    reached_urls, label = change.published_urls, format_region_label(change)
     if reached_urls:
-        print(f"Published to {len(reached_urls)} nodes, which pass it on through the mesh.")
+        print(f"{label}Published to {len(reached_urls)} nodes, which pass it on through the mesh.")
     else:
         state = shlex.quote(str(change.state.state_directory))
         problem = (
@@ -54,6 +61,6 @@ def report_publication(change: "FleetChange") -> None:
             else "no running node was reached, so the fleet does not know the change yet"
         )
         typer.echo(
-            f"warning: {problem}; run: meshfl device publish --state {state} [--url URL]",
+            f"warning: {label}{problem}; run: meshfl device publish --state {state} [--url URL]",
             err=True,
         )

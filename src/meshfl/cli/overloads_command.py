@@ -22,6 +22,7 @@ def run_overloads(
     as_json: options.JsonOption = False,
     state_directory: options.StateOption = None,
     urls: options.UrlOption = None,
+    region: options.RegionOption = None,
     token: options.TokenOption = None,
     token_file: options.TokenFileOption = None,
     ca_file: options.CaFileOption = None,
@@ -31,7 +32,9 @@ def run_overloads(
 
     Exits 2 after the list if some devices could not be asked.
     """
-    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    client = options.create_client(
+        state_directory, urls, token, token_file, ca_file, timeout, region
+    )
     result = client.list_overloads(min_probability)
     gaps = result.coverage.describe_gaps()
     if not (result.rated_count or gaps):

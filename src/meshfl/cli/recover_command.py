@@ -46,6 +46,13 @@ def run_recover(
             "or lost a fork.",
         ),
     ] = False,
+    region: Annotated[
+        str,
+        typer.Option(
+            metavar="NAME",
+            help="In a fleet of several regions, the one to recover. The others run on.",
+        ),
+    ] = "",
     as_json: JsonOption = False,
 ) -> None:
     """Start a new fleet generation from surviving data directories. Stop their nodes first."""
@@ -56,7 +63,7 @@ def run_recover(
             raise InputError(
                 "--rejoin needs at least one --data-dir, and excludes --dry-run and --train-from"
             )
-        names = rejoin_directories(state_directory, data_directories)
+        names = rejoin_directories(state_directory, data_directories, region)
         if as_json:
             print_json({"rejoining_nodes": names})
         else:
@@ -67,6 +74,7 @@ def run_recover(
             state_directory,
             data_directories or (),
             source_versions=dict(map(parse_source_option, source_options or ())),
+            region_name=region,
             dry_run=dry_run,
             report_progress=progress.update,
         )
@@ -84,7 +92,8 @@ def run_recover(
     if dry_run:
         print("Dry run: nothing was changed.")
     else:
-        print(f"Every node needs its updated node.toml from {state_directory}.")
+        nodes = f"Every node of {region!r}" if region else "Every node"
+        print(f"{nodes} needs its updated node.toml from {state_directory}.")
 
 
 def parse_source_option(text: str) -> tuple[str, int]:

@@ -6,15 +6,17 @@ from meshfl.cli import client_options as options
 from meshfl.client.alarms import list_alarms, list_notices
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.schema import ClusterInfo, FleetHealth, FleetInfo
-from meshfl.client.status import FleetStatus, NodeStatus, format_names
+from meshfl.client.status import FleetStatus, NodeStatus, RegionStatus, format_names
 from meshfl.errors import MeshflError
 
 MAX_ROW_COUNT = 16
+MAX_CLUSTER_COUNT = 64
 
 
 def run_status(
     state_directory: options.StateOption = None,
     urls: options.UrlOption = None,
+    region: options.RegionOption = None,
     as_json: options.JsonOption = False,
     token: options.TokenOption = None,
     token_file: options.TokenFileOption = None,
@@ -22,19 +24,22 @@ def run_status(
     timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Show the clusters and nodes of a running fleet, and what its devices wait for."""
-    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    client = options.create_client(
+        state_directory, urls, token, token_file, ca_file, timeout, region
+    )
     status = client.get_status()
     if as_json:
         options.print_json(status)
     if status.fleet is None:
-        node = next(node for node in status.nodes if node.error)
+        if (node := next((node for node in status.nodes if node.error), None)) is None:
+            raise MeshflError(f"no queried node is in the region {region!r}")
         raise MeshflError(f"0 of {len(status.nodes)} nodes responded; {node.url}: {node.error}")
     if not as_json:
         print_clusters(status, status.fleet)
         print_waiting(status)
         print_nodes(status)
         if status.fleet.health and not status.health_outdated:
-            print_health(status.fleet.health)
+            print_health(status.fleet.health, status.fleet.region)
 
 
 def format_counts(state_counts: Mapping[str, int]) -> str:
@@ -49,7 +54,11 @@ def print_first_rows(headers: Sequence[str], rows: Sequence[Sequence[object]]) -
 
 def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
     available_count = sum(node.error is None for node in status.nodes)
-    print(f"Fleet {fleet.fleet_id}: epoch {fleet.epoch}, {fleet.roster_size:,} voters")
+    if len(status.regions) > 1:
+        reached_count = sum(region.error is None for region in status.regions)
+        print(f"Regions: {reached_count} of {len(status.regions)}, {fleet.roster_size:,} voters")
+    else:
+        print(f"Fleet {fleet.fleet_id}: epoch {fleet.epoch}, {fleet.roster_size:,} voters")
     print(f"Nodes: {available_count} of {len(status.nodes)} available")
     print(f"Devices on these nodes: {format_counts(status.state_counts)}")
     if fleet.changed_settings:
@@ -58,6 +67,10 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
         print(f"Warning: {alarm}")
     for notice in list_notices(fleet):
         print(notice)
+    if len(status.regions) > 1:
+        print_regions(status.regions)
+    activity = status.activity
+    clusters = [c for c in fleet.clusters if c.member_count or activity[c.cluster_id].state_counts]
     options.print_table(
         ("Cluster", "Members", "Round", "Version", "Validation loss", "Serving head", "Devices"),
         [
@@ -69,10 +82,35 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
                 None if cluster.validation_loss is None else f"{cluster.validation_loss:.4f}",
                 *describe_activity(status, cluster),
             )
-            for cluster in fleet.clusters
-            if cluster.member_count or status.activity[cluster.cluster_id].state_counts
+            for cluster in clusters[:MAX_CLUSTER_COUNT]
         ],
     )
+    if len(clusters) > MAX_CLUSTER_COUNT:
+        print(f"{len(clusters) - MAX_CLUSTER_COUNT} more clusters are shown by --region or --json.")
+
+
+def print_regions(regions: Sequence[RegionStatus]) -> None:
+    """List every region, the unreachable ones first."""
+    options.print_table(
+        ("Region", "Epoch", "Voters", "Health"),
+        [
+            (r.region, r.epoch, r.roster_size and f"{r.roster_size:,}", describe_region(r))
+            for r in sorted(regions, key=lambda region: region.error is None)
+        ],
+    )
+
+
+def describe_region(region: RegionStatus) -> str:
+    if region.error:
+        return f"unreachable: {region.error}"
+    if region.health is None or region.health_outdated:
+        return f"unknown; on the queried nodes: {format_counts(region.state_counts)}"
+    return format_health_counts(region.health)
+
+
+def format_health_counts(health: FleetHealth) -> str:
+    counts = *health.state_counts.items(), ("absent", health.absent_count)
+    return format_counts({state: count for state, count in counts if count})
 
 
 def describe_activity(status: FleetStatus, cluster: ClusterInfo) -> tuple[str, str]:
@@ -120,10 +158,9 @@ def print_nodes(status: FleetStatus) -> None:
     )
 
 
-def print_health(health: FleetHealth) -> None:
-    counts = *health.state_counts.items(), ("absent", health.absent_count)
-    states = format_counts({state: count for state, count in counts if count})
-    print(f"\nWhole fleet, {health.age_seconds:,.0f} s ago: {states}")
+def print_health(health: FleetHealth, region_name: str | None) -> None:
+    label = f"Region {region_name!r}" if region_name else "Whole fleet"
+    print(f"\n{label}, {health.age_seconds:,.0f} s ago: {format_health_counts(health)}")
     print(
         f"Problems: {health.lagging_count:,} lagging, {health.stale_count:,} stale, "
         f"{health.failing_disk_count:,} with a failing disk"

@@ -21,19 +21,28 @@ def list_alarms(status: FleetStatus) -> list[str]:
             node_names[f"{entry.device_count:,} paused: {entry.reason}"] = entry.node_names
     alarms = [f"{format_names(names)}: {cause}" for cause, names in node_names.items()]
     alarms += [f"{n.name}: {n.change_conflict}" for n in status.nodes if n.change_conflict][:1]
-    if status.fleet is None or (health := status.fleet.health) is None:
-        return alarms
-    if health.fork_count:
-        alarms.insert(0, f"{health.fork_count:,} devices report a fork, or a node that runs twice")
-    if status.health_outdated:
-        return [
-            *alarms,
-            f"whole fleet: unknown; the last report is {health.age_seconds:,.0f} s old",
-        ]
-    if health.absent_count > ABSENT_ALARM_FRACTION * status.fleet.roster_size:
-        alarms.insert(0, f"whole fleet: {health.absent_count:,} devices missed the last round")
-    faults = describe_fleet_faults(health, include_paused=not paused)
-    return alarms + [f"whole fleet: {text}" for text in faults]
+    outages = [
+        f"region {region.region!r} is unreachable: {region.error}"
+        for region in status.regions
+        if region.region and region.error
+    ]
+    for region in status.regions:
+        if (health := region.health) is None:
+            continue
+        label = f"region {region.region!r}" if region.region else "whole fleet"
+        if not region.health_outdated and health.absent_count > ABSENT_ALARM_FRACTION * (
+            region.roster_size or 0
+        ):
+            outages.append(f"{label}: {health.absent_count:,} devices missed the last round")
+        if health.fork_count:
+            text = f"{health.fork_count:,} devices report a fork, or a node that runs twice"
+            outages.append(f"{label}: {text}" if region.region else text)
+        if region.health_outdated:
+            alarms.append(f"{label}: unknown; the last report is {health.age_seconds:,.0f} s old")
+        else:
+            faults = describe_fleet_faults(health, include_paused=not paused)
+            alarms += [f"{label}: {text}" for text in faults]
+    return outages + alarms
 
 
 def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[str]:

@@ -13,6 +13,8 @@ class Coverage:
     roster_size: int
     # By node name.
     errors: dict[str, NodeError]
+    # Each names regions that could not be asked, and the cause. `roster_size` omits them.
+    region_gaps: list[str]
     # The devices of the responding nodes, with or without readings, and the voters among them.
     hosted_count: int = 0
     voter_count: int = 0
@@ -24,7 +26,7 @@ class Coverage:
 
     def describe_gaps(self) -> str | None:
         """Return None if the listing covers the whole fleet."""
-        gaps = []
+        gaps = self.region_gaps.copy()
         if not self.roster_size:
             gaps.append("the fleet's size is unknown to the nodes that responded")
         elif self.missing_count:

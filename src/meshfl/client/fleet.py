@@ -1,7 +1,6 @@
 """Concurrent requests to the nodes of a fleet. A dead or paused node costs one timeout at most."""
 
-import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from http import HTTPStatus
 from typing import TypeVar
@@ -12,6 +11,7 @@ from meshfl.client.coverage import Coverage
 from meshfl.client.inspection import AbsenceList, DeviceNames, complete_reason
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.overloads import OverloadList, merge_overloads
+from meshfl.client.regions import RegionLoop, join_fleets
 from meshfl.client.routes import wait_for_lookup
 from meshfl.client.schema import (
     DEFAULT_MIN_PROBABILITY,
@@ -23,8 +23,15 @@ from meshfl.client.schema import (
     NodeSummary,
     SavedVersion,
 )
-from meshfl.client.status import FleetStatus, build_status, count_voters, describe_other_fleet
-from meshfl.errors import InputError
+from meshfl.client.status import (
+    NO_NODE_CAUSE,
+    FleetStatus,
+    build_status,
+    count_voters,
+    describe_other_fleet,
+    join_statuses,
+)
+from meshfl.errors import InputError, MeshflError
 
 # Each request holds a file descriptor, and the usual limit per process is 1,024.
 MAX_CONCURRENT_REQUESTS = 512
@@ -45,12 +52,43 @@ def sort_by_epoch(summaries: Summaries) -> list[NodeClient]:
     return sorted(keys, key=keys.__getitem__)
 
 
+def select_generation(summaries: Summaries) -> Summaries:
+    """Return one region's `summaries`, with an error for each node of another fleet_id."""
+    summaries, fleet_id = dict(summaries), None
+    for node in sort_by_epoch(summaries):
+        if isinstance(summary := summaries[node], NodeSummary):
+            fleet_id = fleet_id or summary.fleet_id
+            if summary.fleet_id != fleet_id:
+                summaries[node] = NodeError(node.url, describe_other_fleet(summary))
+    return summaries
+
+
+def query_status(region_name: str, summaries: Summaries) -> FleetStatus:
+    fleet: FleetInfo | None = None
+    for node in sort_by_epoch(summaries)[:MAX_EPOCH_REQUESTS]:
+        try:
+            fleet = node.get_fleet()
+            break
+        except NodeError as error:
+            summaries[node] = error
+    return build_status(summaries, fleet, region_name)
+
+
 class FleetClient:
     def __init__(
-        self, nodes: Sequence[NodeClient], load_names: Callable[[], DeviceNames] | None = None
+        self,
+        nodes: Sequence[NodeClient],
+        load_names: Callable[[str], DeviceNames] | None = None,
+        *,
+        node_regions: Mapping[NodeClient, str] = {},
+        region: str | None = None,
     ) -> None:
-        """Only with `load_names` can the client name the devices of other nodes than `nodes`."""
-        self._load_names = load_names
+        """Only with `load_names` can the client name the devices of other nodes than `nodes`.
+
+        It takes a region's name. `node_regions` gives the region of a node that does not respond.
+        With `region`, the results cover that region alone.
+        """
+        self._load_names, self._node_regions, self._region = load_names, node_regions, region
         if not nodes:
             raise InputError("nodes is empty; give at least one node")
         self.nodes = list(nodes)
@@ -89,16 +127,48 @@ class FleetClient:
                 urls[identity] = node.url
         return {node: results[node] for node in self.nodes}
 
-    def get_fleet_summaries(self) -> Summaries:
-        """Like get_summaries, with an error for each node outside the newest epoch's fleet."""
-        summaries = self.get_summaries()
-        fleet_id = None
-        for node in sort_by_epoch(summaries):
-            if isinstance(summary := summaries[node], NodeSummary):
-                fleet_id = fleet_id or summary.fleet_id
-                if summary.fleet_id != fleet_id:
-                    summaries[node] = NodeError(node.url, describe_other_fleet(summary))
-        return summaries
+    def group_by_region(self, summaries: Summaries | None = None) -> dict[str, Summaries]:
+        """Return the summaries of every region, also of one with no node among `nodes`."""
+        summaries = dict(summaries or self.get_summaries())
+        responses = (summaries[node] for node in sort_by_epoch(summaries))
+        listed = next((s.region_names for s in responses if isinstance(s, NodeSummary)), None)
+        names = list(dict.fromkeys(self._node_regions.values())) if listed is None else listed
+        names = names or [self._region if listed is None and self._region else ""]
+        if self._region is not None and self._region not in names:
+            raise InputError(
+                f"the fleet has no region {self._region!r}; `meshfl status` lists them"
+            )
+        groups: dict[str, Summaries] = {name: {} for name in names}
+        for node, summary in summaries.items():
+            name = self._node_regions.get(node, "")
+            if isinstance(summary, NodeSummary) and (name := summary.region or "") not in groups:
+                summary = NodeError(node.url, describe_other_fleet(summary))
+            groups[name if name in groups else self._region or next(iter(groups))][node] = summary
+        return groups if self._region is None else {self._region: groups[self._region]}
+
+    def map_regions(
+        self,
+        function: Callable[[str, Summaries], Result],
+        groups: dict[str, Summaries] | None = None,
+    ) -> tuple[dict[str, Result], RegionLoop]:
+        """Call `function` for each region with a responding node. `groups` default to all.
+
+        The summaries have an error for each node outside the generation of the newest epoch. The
+        loop holds the errors of the other regions. If no region has a result, raise them.
+        """
+        selected = groups or self.group_by_region()
+
+        def call_function(name: str) -> Result:
+            summaries = select_generation(selected[name])
+            if not sort_by_epoch(summaries):
+                errors = (error for error in summaries.values() if isinstance(error, NodeError))
+                raise next(errors, MeshflError(NO_NODE_CAUSE))
+            return function(name, summaries)
+
+        loop = RegionLoop(selected)
+        if not (results := loop.map_regions(call_function, is_concurrent=True)):
+            loop.check_errors()
+        return results, loop
 
     def query_hosts(
         self, request: Callable[[NodeClient], Result]
@@ -107,12 +177,16 @@ class FleetClient:
 
         The coverage is final once the iterator ends.
         """
-        results = self.get_fleet_summaries()
+
+        def count_roster(name: str, summaries: Summaries) -> int:
+            fleet = FleetClient(sort_by_epoch(summaries)[:MAX_EPOCH_REQUESTS]).get_fleet()
+            return fleet.roster_size - fleet.revoked_voter_count
+
+        sizes, loop = self.map_regions(count_roster, groups := self.group_by_region())
+        results = {n: s for group in groups.values() for n, s in select_generation(group).items()}
         errors = {n.name: error for n, error in results.items() if isinstance(error, NodeError)}
-        if not (nodes := sort_by_epoch(results)):
-            raise next(iter(errors.values()))
-        fleet = FleetClient(nodes[:MAX_EPOCH_REQUESTS]).get_fleet()
-        coverage = Coverage(len(self.nodes), fleet.roster_size - fleet.revoked_voter_count, errors)
+        nodes = sort_by_epoch(results)
+        coverage = Coverage(len(results), sum(sizes.values()), errors, loop.describe_errors())
         summaries = {node: s for node, s in results.items() if isinstance(s, NodeSummary)}
 
         def iterate_results() -> Iterator[Result]:
@@ -130,23 +204,19 @@ class FleetClient:
 
     def get_status(self, summaries: Summaries | None = None) -> FleetStatus:
         """Merge the views of all nodes. Nodes that fail are listed, and raise no error."""
-        summaries = dict(summaries or self.get_summaries())
-        fleet: FleetInfo | None = None
-        for node in sort_by_epoch(summaries)[:MAX_EPOCH_REQUESTS]:
-            try:
-                fleet = node.get_fleet()
-                break
-            except NodeError as error:
-                summaries[node] = error
-        return build_status(summaries, fleet)
+        groups = self.group_by_region(summaries)
+        loop = RegionLoop(groups)
+        statuses = loop.map_regions(lambda n: query_status(n, groups[n]), is_concurrent=True)
+        return join_statuses(list(statuses.values()))
 
     def get_fleet(self) -> FleetInfo:
-        """Return the newest epoch that any node knows."""
+        """Return the newest epoch that any node knows, joined over the regions that respond."""
         results = [result for _, result in self.query_nodes(NodeClient.get_fleet)]
-        newest = max(results, key=lambda result: getattr(result, "epoch", -math.inf))
-        if isinstance(newest, NodeError):
-            raise newest
-        return newest
+        fleets = sorted((r for r in results if isinstance(r, FleetInfo)), key=lambda f: -f.epoch)
+        if not fleets:
+            raise next(error for error in results if isinstance(error, NodeError))
+        newest = {fleet.region: fleet for fleet in reversed(fleets)}
+        return join_fleets([newest[name] for name in sorted(newest, key=str)])
 
     def find_node(self, device_id: str) -> NodeClient:
         """Return the node that hosts the device."""
@@ -172,15 +242,28 @@ class FleetClient:
         except NodeError:
             if self._load_names is None or len(self.nodes) == 1:
                 raise
-        gateway, names = self._select_gateway()
-        if device_id not in names.device_ids:
+        groups, load_names = self.group_by_region(), self._load_names
+        regions = (name for name in groups if not name or device_id in load_names(name).device_ids)
+        if (name := next(regions, None)) is not None:
+            results, _ = self.map_regions(self._select_gateway, {name: groups[name]})
+            gateway, names = results[name]
+        if name is None or device_id not in names.device_ids:
             raise InputError(f"device {device_id!r} is revoked, or not in the state directory")
         index = names.device_ids.index(device_id)
         return gateway, lambda: complete_reason(gateway.poll_device(device_id, index), names)
 
     def list_absent_devices(self) -> AbsenceList:
-        """Return the voters that missed the proposer's last wave, by ascending index."""
-        gateway, names = self._select_gateway()
+        """Return the voters that missed their proposer's last wave, by region and index."""
+        results, loop = self.map_regions(self._list_region_absences)
+        return AbsenceList(
+            [device for absences in results.values() for device in absences.devices],
+            max(absences.age_seconds for absences in results.values()),
+            all(absences.has_quorum for absences in results.values()),
+            loop.describe_errors(),
+        )
+
+    def _list_region_absences(self, region_name: str, summaries: Summaries) -> AbsenceList:
+        gateway, names = self._select_gateway(region_name, summaries)
         pages: list[AbsenceLookup] = []
         start_index: int | None = 0
         while start_index is not None:
@@ -191,20 +274,26 @@ class FleetClient:
                 raise NodeError(gateway.url, f"the page at index {start_index} does not advance")
             pages.append(page)
             start_index = page.next_index
-        return AbsenceList(
-            [replace(d, device_id=names.get_identifier(d.index)) for p in pages for d in p.devices],
-            max(page.age_seconds for page in pages),
-            all(page.has_quorum for page in pages),
-        )
+        devices = [
+            replace(
+                device, device_id=names.get_identifier(device.index), region=region_name or None
+            )
+            for page in pages
+            for device in page.devices
+        ]
+        age_seconds = max(page.age_seconds for page in pages)
+        return AbsenceList(devices, age_seconds, all(page.has_quorum for page in pages))
 
-    def _select_gateway(self) -> tuple[NodeClient, DeviceNames]:
-        """Return the node with the newest epoch, and the identifiers of its fleet, if any."""
-        summaries = self.get_summaries()
-        gateway = next(iter(sort_by_epoch(summaries)), self.nodes[0])
+    def _select_gateway(
+        self, region_name: str, summaries: Summaries
+    ) -> tuple[NodeClient, DeviceNames]:
+        """Return the node with the newest epoch, and the identifiers of its region, if any."""
+        gateway = sort_by_epoch(summaries)[0]
         if isinstance(summary := summaries[gateway], NodeError):
             raise summary
-        names = self._load_names() if self._load_names else DeviceNames(summary.fleet_id, ())
-        if names.fleet_id != summary.fleet_id:
+        if self._load_names is None:
+            return gateway, DeviceNames(summary.fleet_id, ())
+        if (names := self._load_names(region_name)).fleet_id != summary.fleet_id:
             raise InputError(
                 f"{gateway.url} belongs to fleet {summary.fleet_id}, and the state directory to "
                 f"fleet {names.fleet_id}"

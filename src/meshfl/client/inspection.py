@@ -27,6 +27,8 @@ class AbsenceList(Struct, frozen=True):
     age_seconds: int
     # If False, the listed devices may be running on the other side of a cut.
     has_quorum: bool
+    # Each names regions that could not be asked, and the cause.
+    gaps: list[str] = []
 
 
 def describe_absence(device: AbsentDevice) -> str:

@@ -68,6 +68,8 @@ class AbsentDevice(Struct, frozen=True):
     index: int
     min_absent_seconds: int
     max_absent_seconds: int | None
+    # Like `device_id`, filled in by the client.
+    region: str | None = None
 
 
 class DeviceLookup(Struct, frozen=True):
@@ -359,6 +361,7 @@ class NodeSummary(Struct, frozen=True):
     nonvoter_count: int = 0
     # As in FleetInfo.
     region: str | None = None
+    region_names: list[str] = []
 
 
 class ReadingReceipt(Struct, frozen=True, omit_defaults=True):
@@ -393,6 +396,8 @@ class ChangePage(Struct, frozen=True):
     branch_revocations: list[bytes] = []
     revoked_voter_count: int | None = None
     epoch: int = 0
+    # Empty for the only region of a fleet.
+    region: str = ""
 
 
 class ChangeReceipt(Struct, frozen=True):

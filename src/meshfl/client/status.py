@@ -4,13 +4,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.schema import DeviceGroup, FleetInfo, NodeSummary
+from meshfl.client.regions import join_fleets
+from meshfl.client.schema import DeviceGroup, FleetHealth, FleetInfo, NodeSummary
 from meshfl.protocol.health import compute_health_interval
 from meshfl.protocol.status import NO_QUORUM, describe_freeze
 
 MAX_NAME_COUNT = 3
+NO_NODE_CAUSE = "none of its nodes was queried"
 # A slow round may delay the fleet's health by this long.
 HEALTH_GRACE_SECONDS = 30.0
 
@@ -46,8 +49,21 @@ class ClusterActivity(Struct, frozen=True):
     serving_head_count: int
 
 
+class RegionStatus(Struct, frozen=True):
+    # None for the only region of a fleet.
+    region: str | None
+    # Set if no node of the region responded. The other fields are then empty.
+    error: str | None = None
+    fleet_id: str | None = None
+    epoch: int | None = None
+    roster_size: int | None = None
+    state_counts: dict[str, int] = {}
+    health: FleetHealth | None = None
+    health_outdated: bool = False
+
+
 class FleetStatus(Struct, frozen=True):
-    # The newest epoch on any node that responded; None if none did.
+    # The newest epoch on any node that responded; None if none did. See also `join_fleets`.
     fleet: FleetInfo | None
     state_counts: dict[str, int]
     # By cluster identifier, for each cluster of `fleet`.
@@ -56,6 +72,7 @@ class FleetStatus(Struct, frozen=True):
     nodes: list[NodeStatus]
     # `fleet.health` describes the past only.
     health_outdated: bool = False
+    regions: list[RegionStatus] = []
 
 
 def count_states(groups: Iterable[DeviceGroup]) -> dict[str, int]:
@@ -103,6 +120,10 @@ def list_waiting(groups_by_node: Mapping[str, list[DeviceGroup]]) -> list[Waitin
         )
         for (state, reason), pairs in by_reason.items()
     ]
+    return _sort_waiting(waiting)
+
+
+def _sort_waiting(waiting: Iterable[WaitingDevices]) -> list[WaitingDevices]:
     return sorted(waiting, key=lambda entry: (not entry.is_fault, -entry.device_count))
 
 
@@ -131,7 +152,9 @@ def format_names(names: Sequence[str]) -> str:
 
 
 def build_status(
-    summaries: Mapping[NodeClient, NodeSummary | NodeError], fleet: FleetInfo | None
+    summaries: Mapping[NodeClient, NodeSummary | NodeError],
+    fleet: FleetInfo | None,
+    region_name: str = "",
 ) -> FleetStatus:
     nodes, current = [], []
     groups_by_node = {}
@@ -159,11 +182,39 @@ def build_status(
             )
     groups = [group for node_groups in groups_by_node.values() for group in node_groups]
     activity = count_activity(fleet, groups) if fleet else {}
+    state_counts = count_states(groups)
+    is_outdated = fleet is not None and is_health_outdated(fleet, current)
+    if fleet is None:
+        error = next((node.error for node in nodes if node.error), NO_NODE_CAUSE)
+        region = RegionStatus(region_name or None, error)
+    else:
+        region = RegionStatus(
+            region_name or None,
+            None,
+            fleet.fleet_id,
+            fleet.epoch,
+            fleet.roster_size,
+            state_counts,
+            fleet.health,
+            is_outdated,
+        )
+    waiting = list_waiting(groups_by_node)
+    return FleetStatus(fleet, state_counts, activity, waiting, nodes, is_outdated, [region])
+
+
+def join_statuses(statuses: Sequence[FleetStatus]) -> FleetStatus:
+    """Join those of the regions."""
+    if len(statuses) == 1:
+        return statuses[0]
+    fleets = [status.fleet for status in statuses if status.fleet]
+    state_counts = sum((Counter(status.state_counts) for status in statuses), Counter[str]())
+    fleet = join_fleets(fleets) if fleets else None
     return FleetStatus(
-        fleet,
-        count_states(groups),
-        activity,
-        list_waiting(groups_by_node),
-        nodes,
-        health_outdated=fleet is not None and is_health_outdated(fleet, current),
+        fleet and replace(fleet, health=fleet.health if len(fleets) > 1 else None),
+        dict(state_counts.most_common()),
+        {key: value for status in statuses for key, value in status.activity.items()},
+        _sort_waiting(entry for status in statuses for entry in status.waiting),
+        [node for status in statuses for node in status.nodes],
+        any(status.health_outdated for status in statuses),
+        [region for status in statuses for region in status.regions],
     )

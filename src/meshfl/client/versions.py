@@ -11,11 +11,13 @@ from itertools import count
 from typing import NamedTuple
 
 from meshfl.archive.wire.messages import MAX_LISTED_COUNT, QUERY_TIMEOUT_SECONDS
-from meshfl.client.fleet import FleetClient, sort_by_epoch
+from meshfl.client.fleet import FleetClient, Summaries, sort_by_epoch
 from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.regions import describe_regions
 from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
 from meshfl.client.status import count_voters, format_names
 from meshfl.protocol.records import Version, get_cluster_number
+from meshfl.protocol.regions import find_cluster_region
 from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 
 # The head may not be saved yet, so the first page of a search for the newest has a few versions.
@@ -116,9 +118,34 @@ def _has_current_device(summary: NodeSummary) -> bool:
 
 
 class VersionCatalog:
-    def __init__(self, client: FleetClient) -> None:
-        """Raise NodeError if no node responds."""
-        summaries = client.get_fleet_summaries()
+    """The versions of all regions. A region that cannot be searched leaves a gap."""
+
+    def __init__(self, client: FleetClient, cluster_id: str | None = None) -> None:
+        """Raise an error if no node responds. With `cluster_id`, only its region is needed."""
+        groups = client.group_by_region()
+        if cluster_id and (name := find_cluster_region(cluster_id, groups)):
+            groups = {name: groups[name]}
+        self._catalogs, self._loop = client.map_regions(lambda _, s: RegionCatalog(s), groups)
+
+    def find_versions(self, selection: VersionSelection) -> VersionListing:
+        listings = self._loop.map_regions(
+            lambda name: self._catalogs[name].find_versions(selection), is_concurrent=True
+        )
+        joined = VersionListing([], self._loop.describe_errors(), [])
+        for name, (versions, gaps, warnings) in listings.items():
+            label = name and f"{describe_regions([name])}: "
+            joined.versions.extend(versions)
+            joined.gaps.extend(label + gap for gap in gaps)
+            joined.warnings.extend(label + warning for warning in warnings)
+        return joined
+
+    def get_model(self, saved: SavedVersion) -> bytes:
+        name = find_cluster_region(saved.cluster_id, self._catalogs)
+        return self._catalogs[name or ""].get_model(saved)
+
+
+class RegionCatalog:
+    def __init__(self, summaries: Summaries) -> None:
         self._node_count = len(summaries)
         self._nodes = sort_by_epoch(summaries)
         self._errors = {n: error for n, error in summaries.items() if isinstance(error, NodeError)}

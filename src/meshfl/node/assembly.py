@@ -40,7 +40,6 @@ from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
 from meshfl.node.transport.change_driver import describe_conflict
 from meshfl.node.transport.selection import create_transport
-from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
 from meshfl.protocol.workload import Workload
@@ -71,7 +70,7 @@ class Node:
         self.state_writer = StoreWriter(stores.state, self.request_stop)
         self.readings_writer = StoreWriter(stores.readings, self.request_stop)
         header = read_provisioning_header(options.config_path)
-        self.region = header.region
+        self.region, self._initial_border_links = header.region, header.border_links
         self.credentials = Credentials(options.config_path.parent, self.region.name)
         self._change_store = ChangeStore(stores.state, self.state_writer)
         self.store_changes = self._change_store.store_changes
@@ -93,7 +92,7 @@ class Node:
         else:
             self.forecasting = self._load_readings(options, specs, stores)
             workload = self.forecasting.workload
-        self.host = self._create_host(options, specs, header.border_links, workload)
+        self.host = self._create_host(options, specs, workload)
         self.host.disk_health.has_other_write_failure = self._has_write_failure
         self.host.disk_health.get_write_seconds = self.state_writer.get_write_seconds
         self.host.health.has_duplicate = lambda: bool(self.transport.duplicates.get_reason())
@@ -112,6 +111,7 @@ class Node:
             self.host.health.find_stale_causes = self._find_stale_causes
             self.driver.is_pacing = lambda: forecasting.workload.is_pacing()
         self.changes.on_branch_revocation = self._queue_branch_revocation
+        self._update_borders()
         self.transport.apply_access_rules()
         self.host.start(self.driver.get_time())
 
@@ -233,12 +233,26 @@ class Node:
         self._update_incarnations(now)
 
     def _update_incarnations(self, now: float) -> None:
+        if self.region.name:
+            self._update_borders()
+            self.transport.apply_access_rules()
         self.host.request_roster_update(self.changes.incarnations, now)
         self.driver.schedule_slice()
         if error := self._find_own_revocation():
             self.request_stop(error)
         elif not self.stopped.done():
             self.host.adopt_incarnations(now)
+
+    def _update_borders(self) -> None:
+        """Give the host and the transport the border links that follow from the changes."""
+        router, borders = self.host.borders, self.changes.borders
+        links = borders.list_links(self._initial_border_links, self.host.specs)
+        present = {link for device_links in router.links.values() for link in device_links.values()}
+        for link in present.difference(links):
+            router.remove_link(link)
+        for link in links:
+            router.add_link(link)
+        self.transport.set_border_peers(borders.get_peers(links, self.config.border_peers))
 
     def _follow_new_term(self, now: float) -> None:
         """Make the host match a chain that may have replaced any of the earlier changes."""
@@ -345,7 +359,6 @@ class Node:
         self,
         options: NodeOptions,
         specs: list[DeviceSpec],
-        border_links: list[BorderLink],
         workload: Workload,
     ) -> Host:
         config = self.config
@@ -367,7 +380,6 @@ class Node:
             hop_seconds=self.transport.hop_seconds,
             field_links=self.transport.field_links,
             region=self.region,
-            border_links=border_links,
             revoked_devices=self.changes.revoked_devices,
             directives=self.changes.directives,
             incarnations=self.changes.incarnations,

@@ -8,9 +8,11 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from meshfl.node.border_state import BorderState
 from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.change_chain import ChangeChain
 from meshfl.node.changes import (
+    BorderChange,
     CertificateRevocation,
     Change,
     DeviceRevocation,
@@ -72,6 +74,7 @@ class ChangeLog(ChangeChain):
         # Each enrolled device, and the number of its node. Any node may yet become a peer.
         self._enrolled_indexes, self._enrolled_nodes = array("I"), array("I")
         self._link_changes: dict[str, list[Enrollment | LinkChange]] = defaultdict(list)
+        self.borders = BorderState()
         self.revoked_devices: set[int] = set()
         # By device index, the serial number of its last replacement or conflict resolution.
         self.incarnations: dict[int, int] = {}
@@ -202,6 +205,9 @@ class ChangeLog(ChangeChain):
                     self._link_changes[node].append(change)
                 if nodes:
                     self.initial_devices |= change.initial_devices
+            case BorderChange():
+                self.borders.apply_change(change)
+                self._minimum_serials |= change.minimum_serials
             case PolicyChange():
                 self.directives[change.sequence] = LinkedDirective(
                     change.directive, change.term, self.head_hash

@@ -13,6 +13,7 @@ from typing import Annotated, NamedTuple, Protocol, TypeVar
 from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 
 from meshfl.errors import ProtocolError
+from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.policy import Directive, UnknownDirective
 from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.settings import DeviceSpec
@@ -96,6 +97,16 @@ class LinkChange(BaseChange, frozen=True, tag="link"):
     initial_devices: dict[str, tuple[int, int]]
 
 
+class BorderChange(BaseChange, frozen=True, tag="border"):
+    """This region's ends of border links, and news of the foreign nodes that they lead to."""
+
+    added: list[BorderLink]
+    removed: list[BorderLink]
+    addresses: dict[str, str] = {}
+    # As in CertificateRevocation, for foreign nodes that were replaced or revoked.
+    minimum_serials: dict[str, int] = {}
+
+
 class EnrollmentBatch(BaseChange, frozen=True, tag="enrollments"):
     """Each spec names its neighbors of lower index."""
 
@@ -131,7 +142,13 @@ class PolicyChange(BaseChange, frozen=True, tag="policy"):
 
 
 SingleChange = (
-    PolicyChange | Enrollment | DeviceReset | DeviceRevocation | CertificateRevocation | LinkChange
+    PolicyChange
+    | Enrollment
+    | DeviceReset
+    | DeviceRevocation
+    | CertificateRevocation
+    | LinkChange
+    | BorderChange
 )
 Change = SingleChange | EnrollmentBatch | RevocationBatch
 

@@ -8,6 +8,7 @@ device 7 of region "south", and their clusters are "north-c1" and "south-c1".
 
 import hashlib
 import re
+from collections.abc import Iterable
 
 from msgspec import Struct
 
@@ -43,6 +44,10 @@ def format_region_key(name: str) -> str:
         return name
     stem = re.sub(r"[^A-Za-z0-9]+", "_", name)[:10]
     return f"{stem}_{hashlib.sha256(name.encode()).hexdigest()[:8]}"
+
+
+def find_cluster_region(cluster_id: str, names: Iterable[str]) -> str | None:
+    return next((n for n in names if cluster_id.startswith(Region(n).cluster_prefix)), None)
 
 
 def format_fleet_id(first_fleet_id: str, region_name: str) -> str:

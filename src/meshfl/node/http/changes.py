@@ -56,6 +56,7 @@ class ChangeHandlers:
             branch_revocations=list(map(msgpack.encode, revocations)),
             revoked_voter_count=revoked_count if roster else None,
             epoch=self._node.host.newest_epoch.number,
+            region=self._node.region.name,
         )
         return build_json(page)
 

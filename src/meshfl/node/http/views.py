@@ -77,6 +77,7 @@ async def build_summary(
         name=config.name,
         fleet_id=config.settings.fleet_id,
         region=node.region.name or None,
+        region_names=list(filter(None, node.region.names)),
         epoch=host.newest_epoch.number,
         proposer_ids=[host.specs[index].device_id for index in host.get_proposers()],
         groups=groups,

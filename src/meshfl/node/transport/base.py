@@ -76,7 +76,9 @@ class Transport(ABC):
         self._config, self._credentials = config, credentials
         self._changes, self._listener = changes, listener
         # Nodes of other regions. Their sessions carry only border frames, without any guarantee.
-        self._border_peers = config.border_peers
+        # A former one stays in `_border_peers`, so that it is never taken for a mesh peer.
+        self._border_peers = dict(config.border_peers)
+        self._border_addresses = config.border_peers
         self._level = FIRST_LEVEL
         self._logged_warnings: set[str] = set()
         self._warning_reset_time = time.monotonic()
@@ -139,6 +141,11 @@ class Transport(ABC):
         )
         return tuple(sorted(names)[:MAX_REVOKED_PEER_COUNT])
 
+    def set_border_peers(self, addresses: dict[str, str]) -> None:
+        """The next `apply_access_rules` dials them."""
+        self._border_peers.update(addresses)
+        self._border_addresses = addresses
+
     def describe_link_problem(self) -> str | None:
         """Return why running peers have no link to this node. Of several causes, return one."""
         if not self._link_problems:
@@ -178,7 +185,7 @@ class Transport(ABC):
     def _get_addresses(self) -> dict[str, str]:
         """Return the address of each node to dial, in this region or across a border."""
         peers = self._changes.get_peers(self._config.name, self._config.peers)
-        return peers | self._changes.update_addresses(self._border_peers)
+        return peers | self._changes.update_addresses(self._border_addresses)
 
     async def _is_configured_host(self, name: str, host: str) -> bool:
         """Return whether the address of node `name` is known to resolve to `host` now."""

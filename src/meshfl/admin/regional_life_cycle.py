@@ -1,0 +1,227 @@
+"""Routes the changes of meshfl.admin.life_cycle to the regions of their devices.
+
+A device's region is fixed, and logs never merge: a link between two regions is a border link. The
+exception is an island that is too small to save a version, which joins the region it is linked to.
+"""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from meshfl.admin import life_cycle
+from meshfl.admin.borders import (
+    BorderEnd,
+    announce_replacement,
+    announce_revocations,
+    change_border_links,
+    list_border_links,
+)
+from meshfl.admin.life_cycle import FleetIndex, NewDevice
+from meshfl.admin.mesh_graph import build_mesh_graph
+from meshfl.admin.regional_changes import RegionalChanges
+from meshfl.admin.registry import OperatorState, read_registry
+from meshfl.client.status import format_names
+from meshfl.errors import FieldError
+from meshfl.node.config import NodeEntry, is_provisioned, read_node_list
+from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.readings.identifiers import map_spellings, normalize_identifier
+
+
+class LinkOutcome(NamedTuple):
+    # The regions of the two devices, after the change.
+    regions: tuple[str, str]
+    # By identifier, the new node of each device that has changed its region.
+    moved_devices: dict[str, NodeEntry]
+
+
+def find_reusable_identifiers(changes: RegionalChanges) -> set[str]:
+    """Return the revoked identifiers of all regions that no present device has."""
+    identifiers: set[str] = set()
+    for name in changes.region_names:
+        if None in changes.list_device_ids(name):
+            opened = changes.changes.get(name)
+            registry = (
+                opened.state.registry if opened else read_registry(changes.state_directory, name)
+            )
+            identifiers |= FleetIndex(registry).find_reusable_identifiers()
+    return identifiers
+
+
+def enroll_devices(
+    changes: RegionalChanges, devices: Sequence[NewDevice], api_port: int | None = None
+) -> list[NodeEntry]:
+    """Return the entry of each device's node. A neighbor in another region gets a border link."""
+    if not any(changes.region_names):
+        # `init` leaves the only region unnamed, whatever the column `region` says.
+        return life_cycle.enroll_devices(changes.open_region(""), devices, api_port)
+    regions = _choose_regions(changes, devices)
+    new_devices: dict[str, list[NewDevice]] = defaultdict(list)
+    pairs = []
+    for device in devices:
+        own = BorderEnd(regions[device.device_id], device.device_id)
+        ends = [BorderEnd(regions.get(key, own.region), key) for key in device.neighbor_ids]
+        pairs += [(own, end) for end in ends if end.region != own.region]
+        neighbor_ids = [end.device_id for end in ends if end.region == own.region]
+        new_devices[own.region].append(device._replace(neighbor_ids=neighbor_ids))
+    has_new_node = any(device.node_name is None for device in devices)
+    entries: dict[str, NodeEntry] = {}
+    for name, state in changes.open_regions(new_devices).items():
+        group = new_devices[name]
+        uses_port = not has_new_node or any(device.node_name is None for device in group)
+        region_entries = life_cycle.enroll_devices(state, group, api_port if uses_port else None)
+        entries.update(zip((device.device_id for device in group), region_entries, strict=True))
+    change_border_links(changes, pairs, is_added=True)
+    return [entries[device.device_id] for device in devices]
+
+
+def replace_device(
+    changes: RegionalChanges,
+    device_id: str,
+    *,
+    whole_node: bool = False,
+    address: str | None = None,
+    api_port: int | None = None,
+) -> NodeEntry | None:
+    state = changes.open_device_region(device_id)
+    entry = life_cycle.replace_device(
+        state, device_id, whole_node=whole_node, address=address, api_port=api_port
+    )
+    if entry is not None:
+        announce_replacement(changes, state, FleetIndex(state.registry).find_node(entry.name))
+    return entry
+
+
+def revoke_devices(
+    changes: RegionalChanges, device_ids: Sequence[str], *, force: bool = False
+) -> dict[str, tuple[int, list[NodeEntry]]]:
+    """Return, by region, the number of revoked devices and the entries of their nodes."""
+    groups, results, revoked = changes.group_devices(device_ids), {}, {}
+    states = changes.open_regions(groups)
+    for name, state in states.items():
+        revoked[name] = set(map(FleetIndex(state.registry).find_device, groups[name]))
+        entries = life_cycle.revoke_devices(state, groups[name], force=force)
+        results[name] = len(revoked[name]), entries
+    for name, state in states.items():
+        announce_revocations(changes, state, revoked[name])
+    return results
+
+
+def change_link(
+    changes: RegionalChanges, device_ids: tuple[str, str], *, is_added: bool, force: bool = False
+) -> LinkOutcome:
+    states = list(map(changes.open_device_region, device_ids))
+    first, second = (
+        BorderEnd(state.registry.region.name, device_id)
+        for state, device_id in zip(states, device_ids, strict=True)
+    )
+    if first.region == second.region:
+        life_cycle.change_link(states[0], device_ids, is_added=is_added, force=force)
+        return LinkOutcome((first.region, second.region), {})
+    for own, other in ((0, 1), (1, 0)) if is_added else ():
+        if island := _find_small_island(states[own], device_ids[own]):
+            entries = _move_island(states[own], island, states[other], device_ids[other])
+            return LinkOutcome(((first, second)[other].region,) * 2, entries)
+    change_border_links(changes, [(first, second)], is_added=is_added)
+    return LinkOutcome((first.region, second.region), {})
+
+
+def map_node_regions(state_directory: Path) -> dict[str, str]:
+    entries = read_node_list(state_directory) if is_provisioned(state_directory) else []
+    return {entry.name: entry.region for entry in entries}
+
+
+def _resolve_region(changes: RegionalChanges, name: str | None) -> str | None:
+    if not name:
+        return None
+    if (resolved := normalize_identifier(name)) not in changes.region_names:
+        names = format_names(list(map(repr, changes.region_names)))
+        message = f"the fleet has no region {name!r}, and only `init` creates one; it has {names}"
+        raise FieldError(message, "region", name)
+    return resolved
+
+
+def _choose_regions(changes: RegionalChanges, devices: Sequence[NewDevice]) -> Mapping[str, str]:
+    """Return the region of each new and each present device.
+
+    It is the declared one, or that of the device's node, or that of most of its neighbors.
+    """
+    new_ids = {device.device_id for device in devices}
+    neighbor_ids = {key for device in devices for key in device.neighbor_ids} - new_ids
+    if not changes.device_regions.keys() >= neighbor_ids:
+        changes.catch_up_regions()
+    regions, node_regions = dict(changes.device_regions), map_node_regions(changes.state_directory)
+    spellings = map_spellings(regions)
+    for device_id in sorted(new_ids):
+        if present_id := spellings.get(device_id):
+            raise FieldError(
+                f"the device identifier {device_id!r} is in use in the region "
+                f"{regions[present_id]!r}; for new hardware, use `meshfl device replace`",
+                "device_id",
+                device_id,
+            )
+    neighbors = defaultdict(list)
+    for device in devices:
+        if name := _resolve_region(changes, device.region) or node_regions.get(
+            device.node_name or ""
+        ):
+            regions[device.device_id] = name
+        for key in device.neighbor_ids:
+            neighbors[device.device_id].append(key)
+            neighbors[key].append(device.device_id)
+    pending = deque(device.device_id for device in devices)
+    while pending:
+        counts = Counter(regions[key] for key in neighbors[pending[0]] if key in regions)
+        if (device_id := pending.popleft()) not in regions and counts:
+            regions[device_id] = counts.most_common(1)[0][0]
+            pending.extend(new_ids.intersection(neighbors[device_id]))
+    return dict.fromkeys(new_ids, changes.region_names[0]) | regions
+
+
+def _find_small_island(state: OperatorState, device_id: str) -> dict[int, list[int]]:
+    """Return the neighbors of each index on the device's island, starting with the device.
+
+    The result is empty if the island is large enough to save a version, or has a border link.
+    """
+    index, graph = (
+        FleetIndex(state.registry).find_device(device_id),
+        build_mesh_graph(state.registry),
+    )
+    labels = graph.label_components()
+    members = np.flatnonzero(labels == labels[index]).tolist()
+    if len(members) >= WITNESS_COUNT or list_border_links(state.registry, members):
+        return {}
+    links = graph.links[labels[graph.links[:, 0]] == labels[index]]
+    return {i: links[links[:, 1] == i, 0].tolist() for i in dict.fromkeys([index, *members])}
+
+
+def _move_island(
+    source: OperatorState,
+    island: dict[int, list[int]],
+    target: OperatorState,
+    anchor_id: str,
+) -> dict[str, NodeEntry]:
+    """Revoke the island's devices, and enroll them beside `anchor_id`.
+
+    A device that has a node to itself keeps its address. Any other joins the anchor's node.
+    """
+    hosts, target_fleet = source.registry.map_device_hosts(), FleetIndex(target.registry)
+    anchor_node = target_fleet.hosts[target_fleet.find_device(anchor_id)].entry.name
+    device_ids = {index: str(source.registry.device_ids[index]) for index in island}
+    devices: list[NewDevice] = []
+    for index, neighbors in island.items():
+        entry, device_id = hosts[index].entry, device_ids[index]
+        neighbor_ids = [device_ids[neighbor] for neighbor in neighbors] + [anchor_id] * (
+            not devices
+        )
+        device = NewDevice(
+            device_id, neighbor_ids, rating_kw=hosts[index].ratings_kw.get(device_id)
+        )
+        if entry.device_count == 1:
+            devices.append(device._replace(address=entry.mesh_address))
+        else:
+            devices.append(device._replace(node_name=anchor_node))
+    life_cycle.revoke_devices(source, list(device_ids.values()), force=True)
+    return dict(zip(device_ids.values(), life_cycle.enroll_devices(target, devices), strict=True))

@@ -1,0 +1,119 @@
+"""Regions on real nodes."""
+
+import json
+
+import pytest
+
+from meshfl import api
+from meshfl.errors import MeshflError
+from meshfl.launcher.fault_commands import BlockPeers
+from meshfl.node.options import ExitCode
+from tests.regions.support import write_towns
+from tests.support.commands import run_command, run_json
+from tests.support.waiting import wait_until
+
+BRIDGES = ((0, 0), (1, 0)), ((1, 1), (2, 0)), ((0, 1), (2, 1))
+
+
+def get_status(fleet, *options):
+    return run_json("status", "--state", fleet.state, *options)
+
+
+def test_up_trains_all_islands_and_resumes_them(tmp_path):
+    fleet, _ = write_towns(tmp_path / "fleet", [8, 6, 4])
+    state, capture = tmp_path / "state", tmp_path / "capture"
+    for rounds in (2, 4):
+        report = api.run_fleet(fleet, state, rounds=rounds, node_count=3, capture_directory=capture)
+        assert [cluster.member_count for cluster in report.clusters] == [8, 6, 4]
+        assert min(cluster.round for cluster in report.clusters) >= rounds
+        assert (report.never_served_count, report.unfinished_round_count) == (0, 0)
+    assert run_json("verify", state)["device_count"] == 18
+    (state / "node-1/history.jsonl").unlink()
+    assert "no history: 'r2'" in run_command("verify", state).output
+    result = run_command("report", fleet.path, state, "--report", tmp_path / "report.json")
+    assert "Regions without a history: r2" in result.output
+    summary = json.loads((tmp_path / "report.json").read_text())
+    assert (summary["device_count"], summary["never_served_count"]) == (18, 6)
+
+
+def test_regions_train_through_cuts_and_commands_name_the_unreachable_one(create_towns):
+    fleet = create_towns([5, 5, 5], 3, BRIDGES)
+    fleet.start_all()
+    for node in range(3):
+        others = [f"node-{other}" for other in range(3) if other != node]
+        fleet.send_command(node, BlockPeers(others, others))
+    for node in range(3):
+        fleet.wait_for_new_version(node)
+    assert (
+        wait_until(lambda: get_status(fleet)["fleet"]["health"])["state_counts"]["training"] == 15
+    )
+    assert get_status(fleet)["state_counts"] == {"training": 15}
+    assert "15 devices" in fleet.run_command("forecast", "--all", "-o", fleet.directory / "all.csv")
+    models = run_json("export", "--state", fleet.state, "--output", fleet.directory / "models")
+    assert [model["cluster_id"] for model in models] == ["a-c1", "b-c1", "c-c1"]
+    assert "all regions" in fleet.run_command("fleet", "set", "gossip_steps=2")
+    fleet.run_command("fleet", "freeze", "--cluster", "c-c1")
+    clusters = get_status(fleet)["fleet"]["clusters"]
+    assert [cluster["frozen"] for cluster in clusters] == [False, False, True]
+
+    fleet.stop_node(1)
+    status = get_status(fleet)
+    assert [bool(region["error"]) for region in status["regions"]] == [False, True, False]
+    assert status["fleet"]["health"] is None
+    text = fleet.run_command("status")
+    assert "region 'b' is unreachable" in text and "Whole fleet" not in text
+    for arguments in (
+        ["export"],
+        ["forecast", "--all", "-o", fleet.directory / "all.csv"],
+        ["device", "list", "--absent"],
+        ["fleet", "resume"],
+    ):
+        with pytest.raises(MeshflError, match="region 'b'"):
+            fleet.run_command(*arguments)
+    fleet.wait_for_new_version(2)
+    fleet.run_command("export", "--cluster", "c-c1")
+    fleet.run_command("export", "--region", "a")
+
+    result = json.loads(fleet.run_command("recover", "--region", "b", "--json"))
+    assert result["clusters"][0]["cluster_id"].startswith("b-g")
+    fleet.start_node(1)
+    fleet.wait_for_new_version(1)
+    fleet.run_command("fleet", "set", "horizon=2")
+    wait_until(lambda: all("m" in c["cluster_id"] for c in get_status(fleet)["fleet"]["clusters"]))
+    assert [c["cluster_id"][:2] for c in get_status(fleet)["fleet"]["clusters"]] == [
+        "a-",
+        "b-",
+        "c-",
+    ]
+    fleet.check_histories()
+
+
+def test_a_gateway_of_one_island_names_the_others(create_towns):
+    fleet = create_towns([4, 4], 2)
+    fleet.start_all()
+    status = run_json("status", "--url", fleet.get_entry(1).api_url)
+    assert [(r["region"], bool(r["error"])) for r in status["regions"]] == [
+        ("a", True),
+        ("b", False),
+    ]
+    assert status["fleet"]["health"] is None
+
+
+@pytest.mark.parametrize("node_count", [2, 7])
+def test_a_small_island_joins_the_first_region_that_is_linked_to_it(create_towns, node_count):
+    fleet = create_towns([3, 3, 1], node_count, names="abb")
+    assert "too small to save a version" in fleet.init_output
+    [device_id], previous_nodes = fleet.towns[2], fleet.list_nodes("a")
+    for node in range(node_count):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(*previous_nodes)
+    client = api.connect_fleet(fleet.state)
+    assert wait_until(lambda: client.get_forecast(device_id)).source == "local"
+    assert "leaves its small island" in fleet.run_command(
+        "link", "add", device_id, fleet.towns[0][0]
+    )
+    for node in set(fleet.list_nodes("a")).difference(previous_nodes):
+        assert fleet.wait_for_exit(6) == ExitCode.REVOKED
+        fleet.start_node(node)
+    fleet.wait_for_new_version(*fleet.list_nodes("a"))
+    assert api.connect_fleet(fleet.state, region="a").get_device(device_id).cluster_id == "a-c1"
