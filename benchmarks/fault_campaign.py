@@ -24,6 +24,7 @@ from meshfl.device import choice
 from meshfl.faults.schedule import Outage, get_target_groups
 from meshfl.membership import planner, table_updates
 from meshfl.protocol.settings import AggregationMode
+from meshfl.simulator import region_campaign
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.light_fleet import compute_signature_pool
 
@@ -60,6 +61,10 @@ def explain_seed(arguments):
     for start_time, fault in result.started_faults:
         print(f"{start_time:9.3f} s  {fault}")
     print(f"{result.faults_end_time:9.3f} s  faults end; the run ends at {simulation.time:.3f} s")
+    if region_campaign.has_regions(arguments.seed) and not arguments.beyond_model:
+        regions = region_campaign.build_region_simulation(case.fleet, case.options)
+        result.failures += region_campaign.run_regions(regions)
+        print("With regions:", *regions.injector.started_faults, sep="\n  ")
     for rule, description in result.failures:
         print(f"FAILED {rule}: {description}")
     if arguments.history:
@@ -143,6 +148,9 @@ def main():
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--beyond-model", action="store_true", help="add mass disk loss")
     parser.add_argument("--min-devices", type=int, default=0, help="enlarge smaller fleets")
+    parser.add_argument(
+        "--regions", action="store_true", help="add the run with regions to every seed"
+    )
     parser.add_argument("--radio", action="store_true", help="use lossy field links")
     parser.add_argument(
         "--aggregation-mode", choices=get_args(AggregationMode), default="shared-tree"
@@ -168,6 +176,8 @@ def main():
     parser.add_argument("--history", type=Path, help="with --seed: write the history here")
     arguments = parser.parse_args()
     threadpool_limits(1)
+    if arguments.regions:
+        region_campaign.SEED_STRIDE = 1
     if arguments.roll_call_count is not None:
         limit_roll_calls(arguments.roll_call_count)
     passed = run_campaign(arguments) if arguments.seed is None else explain_seed(arguments)

@@ -26,7 +26,7 @@ from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.launcher.state import count_available_cores, plan_state
 from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
 from meshfl.node.config import read_node_list
-from meshfl.report.observer import RunObserver
+from meshfl.report.regional_observer import Observer
 from meshfl.report.summary import build_summary, format_summary, write_json_report
 from meshfl.report.time_to_model import DEFAULT_SAMPLE_SIZE, measure_time_to_model
 from meshfl.synthetic.generator import generate_fleet
@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--devices", type=int, required=True)
     parser.add_argument("--nodes", type=int, required=True)
+    parser.add_argument("--region-size", type=int, help="default: one log")
     parser.add_argument("--days", type=int, default=28)
     parser.add_argument("--scenario", default="regional")
     parser.add_argument("--seed", type=int, default=0)
@@ -93,7 +94,9 @@ def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFlee
     state_directory = directory / "state"
     given = parse_assignments(arguments.set)
     defaults = get_run_defaults(arguments.rounds, needs_held_out_range=True)
-    plan_state(fleet, state_directory, arguments.nodes, given, defaults).create_state()
+    plan_state(
+        fleet, state_directory, arguments.nodes, given, defaults, arguments.region_size
+    ).create_state()
     sampler = ResourceSampler()
     probe = ForecastProbe(draw_uniform_targets(read_node_list(state_directory)))
 
@@ -140,8 +143,8 @@ def format_measurements(summary: dict[str, Any]) -> str:
     )
 
 
-def format_timeline(observer: RunObserver) -> str:
-    """Return the start and the end of each wave of a majority, and the duration of each round."""
+def format_timeline(observer: Observer) -> str:
+    """Return the start and the end of each wave of most devices, and each round's duration."""
     waves = ", ".join(
         f"{wave.kind} {seconds - wave.duration_seconds:.2f}-{seconds:.2f}"
         for seconds, wave in observer.waves

@@ -1,7 +1,7 @@
 """Computes a run's results from its history and the true link qualities.
 
 A site is the mesh position of an initial device index. It is connected while good links that never
-flap join it to a majority of the fleet.
+flap join it to a majority of its region.
 """
 
 import math
@@ -13,6 +13,7 @@ from scipy.sparse import coo_array, triu
 from scipy.sparse.csgraph import connected_components
 
 from benchmarks.radio_field.cases import INTERVAL_SECONDS
+from meshfl.admin.placement import format_node_name
 from meshfl.faults.actions import ReplaceDevice, SetCuts
 from meshfl.protocol import history
 from meshfl.simulator.channel import list_directed_links
@@ -40,21 +41,73 @@ def list_stable_links(plan):
 
 
 class FieldMetrics:
-    """Call `take_sample` every SAMPLE_SECONDS. Arrays are indexed by site."""
+    """Call `take_sample` every SAMPLE_SECONDS."""
 
     def __init__(self, case, simulation):
         self._case, self._simulation = case, simulation
-        self._stable_links = self._uncut_links = list_stable_links(simulation.plan)
-        # By device index.
-        self._sites = np.arange(case.devices)
-        self._current_indexes = np.arange(case.devices)
-        self._is_running = np.zeros(case.devices, bool)
-        self._connect_times = np.full(case.devices, math.inf)
-        self._first_serve_times = np.full(case.devices, math.inf)
-        self._member_clusters, self._served_clusters = np.zeros((2, case.devices), int)
-        self._served_versions, self._max_lags = np.zeros((2, case.devices), int)
-        self._byte_counts = np.zeros(case.devices, int)
+        plan = simulation.plan
+        self._regions = [RegionMetrics(case, region) for region in plan.list_regions()]
+        by_node = {format_node_name(n): self._regions[r] for n, r in enumerate(plan.node_regions)}
+        simulation.entry_listeners.append(lambda entry: by_node[entry.node].add_entry(entry))
+        simulation.action_listeners.append(self._add_action)
         self.interval_bytes = []
+
+    def _add_action(self, action):
+        if isinstance(action, ReplaceDevice):
+            self._regions[action.region].replace_device(action.site)
+        elif isinstance(action, SetCuts):
+            for region in self._regions:
+                region.set_cuts(action.blocked_pairs)
+
+    def take_sample(self, now):
+        case = self._case
+        for region in self._regions:
+            region.take_sample(now)
+        if now >= case.start_time and (now - case.start_time) % INTERVAL_SECONDS == 0:
+            self._simulation.record_traffic()
+            byte_counts = np.concatenate([region.take_byte_counts() for region in self._regions])
+            if now > case.start_time and byte_counts.any():
+                self.interval_bytes.append(byte_counts)
+
+    def build_result(self):
+        """The time to model is that of the slowest region. All regions' rounds count alike."""
+        regions, byte_counts = self._regions, np.array(self.interval_bytes or [[math.nan]])
+        round_seconds = [s for region in regions for s in region.list_round_seconds() or [math.inf]]
+        due_count, missed_count = np.sum([region.count_saves() for region in regions], axis=0)
+        max_lags = np.concatenate([region.max_lags for region in regions])
+        expected_count = sum(region.expected_count for region in regions)
+        model_seconds = [region.model_seconds for region in regions]
+        return {
+            "saved_share": float((due_count - missed_count) / max(1, due_count)),
+            "served_share": sum(r.current_count for r in regions) / (expected_count or math.nan),
+            "max_lag_rounds": int(max_lags.max()),
+            "lagging_device_count": int((max_lags > MAX_LAG_ROUNDS).sum()),
+            "time_to_model_seconds": max(model_seconds),
+            "region_model_seconds": model_seconds,
+            "median_round_seconds": float(np.median(round_seconds)),
+            "p99_round_seconds": float(np.percentile(round_seconds, 99, method="higher")),
+            "max_round_seconds": max(round_seconds),
+            "mean_kilobytes": byte_counts.mean() / 1000,
+            "busiest_ratio": (byte_counts.max(axis=1) / byte_counts.mean(axis=1)).max(),
+        }
+
+
+class RegionMetrics:
+    """Arrays are indexed by site."""
+
+    def __init__(self, case, plan):
+        self._case, self._placement = case, plan.placement
+        self._stable_links = self._uncut_links = list_stable_links(plan)
+        site_count = len(plan.placement.device_ids)
+        # By device index.
+        self._sites = np.arange(site_count)
+        self._current_indexes = np.arange(site_count)
+        self._is_running = np.zeros(site_count, bool)
+        self._connect_times = np.full(site_count, math.inf)
+        self._first_serve_times = np.full(site_count, math.inf)
+        self._member_clusters, self._served_clusters = np.zeros((2, site_count), int)
+        self._served_versions, self.max_lags = np.zeros((2, site_count), int)
+        self._byte_counts = np.zeros(site_count, int)
         self._cluster_numbers = defaultdict(lambda: len(self._cluster_numbers) + 1)
         # By cluster number, the save time of each version. NO_CLUSTER has those of all clusters.
         self._save_times = defaultdict(dict)
@@ -65,27 +118,25 @@ class FieldMetrics:
         # By version, pairs of a time and the number of devices that began to serve it then.
         self._serve_counts = defaultdict(list)
         self._checked_versions = set()
-        self._expected_count = self._current_count = 0
-        self._model_seconds = math.inf
-        simulation.entry_listeners.append(self._add_entry)
-        simulation.action_listeners.append(self._add_action)
+        self.expected_count = self.current_count = 0
+        self.model_seconds = math.inf
 
-    def _add_action(self, action):
-        if isinstance(action, ReplaceDevice):
-            self._current_indexes[action.site] = len(self._sites)
-            self._sites = np.append(self._sites, action.site)
-        elif isinstance(action, SetCuts):
-            node_count = self._case.node_count
-            keys = self._simulation.plan.placement.get_nodes(self._stable_links) @ [node_count, 1]
-            blocked_keys = [first * node_count + second for first, second in action.blocked_pairs]
-            self._uncut_links = self._stable_links[~np.isin(keys, blocked_keys)]
+    def replace_device(self, site):
+        self._current_indexes[site] = len(self._sites)
+        self._sites = np.append(self._sites, site)
+
+    def set_cuts(self, blocked_pairs):
+        node_count = len(self._placement.node_ranges)
+        keys = self._placement.get_nodes(self._stable_links) @ [node_count, 1]
+        blocked_keys = [first * node_count + second for first, second in blocked_pairs]
+        self._uncut_links = self._stable_links[~np.isin(keys, blocked_keys)]
 
     def _get_sites(self, indexes):
         """Omit replaced devices: a successor starts before its predecessor stops."""
         sites = self._sites[indexes]
         return sites[self._current_indexes[sites] == indexes]
 
-    def _add_entry(self, entry):
+    def add_entry(self, entry):
         numbers = self._cluster_numbers
         match event := entry.event:
             case history.Start() | history.Stop():
@@ -125,7 +176,7 @@ class FieldMetrics:
 
     def _find_connected_sites(self):
         links = self._uncut_links[self._is_running[self._uncut_links].all(axis=1)]
-        graph = coo_array((np.ones(len(links)), links.T), shape=(self._case.devices,) * 2)
+        graph = coo_array((np.ones(len(links)), links.T), shape=(len(self._is_running),) * 2)
         labels = connected_components(graph, directed=False)[1]
         is_connected = labels == np.bincount(labels).argmax()
         return is_connected & (is_connected.mean() > 0.5)
@@ -138,23 +189,22 @@ class FieldMetrics:
         is_minority = connected_counts <= np.maximum(2, MAJORITY_SHARE * member_counts)
         for cluster in np.flatnonzero(is_minority & (member_counts > 0)).tolist():
             self._minority_times[cluster].append(now)
-        if now >= case.boot_seconds and self._model_seconds == math.inf:
+        if now >= case.boot_seconds and self.model_seconds == math.inf:
             # A device that has restarted since the boot counts only after one interval.
             limit = max(case.boot_seconds + SAMPLE_SECONDS, now - INTERVAL_SECONDS)
             times = np.sort(self._first_serve_times[self._connect_times <= limit])
             if len(times) and (time := times[math.ceil(0.99 * len(times)) - 1]) <= now:
                 # A site without a model may have counted until this sample.
-                self._model_seconds = max(time, now - SAMPLE_SECONDS, case.boot_seconds)
-                self._model_seconds = float(self._model_seconds - case.boot_seconds)
+                self.model_seconds = max(time, now - SAMPLE_SECONDS, case.boot_seconds)
+                self.model_seconds = float(self.model_seconds - case.boot_seconds)
         for version, save_time in list(self._save_times[NO_CLUSTER].items()):
             if version not in self._checked_versions and now >= save_time + SERVE_TIMEOUT_SECONDS:
                 self._checked_versions.add(version)
                 self._check_version(version, now)
-        if now >= case.start_time and (now - case.start_time) % INTERVAL_SECONDS == 0:
-            self._simulation.record_traffic()
-            if now > case.start_time and self._byte_counts.any():
-                self.interval_bytes.append(self._byte_counts.copy())
-            self._byte_counts[:] = 0
+
+    def take_byte_counts(self):
+        byte_counts, self._byte_counts = self._byte_counts, np.zeros_like(self._byte_counts)
+        return byte_counts
 
     def _check_version(self, version, now):
         is_measured = self._save_times[NO_CLUSTER][version] >= self._case.start_time
@@ -170,13 +220,13 @@ class FieldMetrics:
                 sum(served_version < v <= version and time >= min_time for v, time in chain.items())
                 for chain in chains
             )
-            self._max_lags[site] = max(self._max_lags[site], lag)
+            self.max_lags[site] = max(self.max_lags[site], lag)
             if is_measured and all(version in chain for chain in chains):
-                self._expected_count += 1
-                self._current_count += lag == 0
+                self.expected_count += 1
+                self.current_count += lag == 0
 
-    def _compute_saved_share(self):
-        """Return the share of the possible (cluster, interval) pairs that have a save.
+    def count_saves(self):
+        """Return the number of possible (cluster, interval) pairs, and of those without a save.
 
         Intervals follow the rounds' phase: a gap of 1,350 s between saves is one missed interval.
         """
@@ -192,9 +242,9 @@ class FieldMetrics:
             gaps = np.diff([t - SAMPLE_SECONDS * bisect_right(excluded, t) for t in times])
             expected_count += round(gaps.sum() / INTERVAL_SECONDS)
             missed_count += sum(max(0, round(gap / INTERVAL_SECONDS) - bool(saves)) for gap in gaps)
-        return (expected_count - missed_count) / max(1, expected_count)
+        return expected_count, missed_count
 
-    def _list_round_seconds(self):
+    def list_round_seconds(self):
         """A round lasts from its collect wave until 99% of its eventual servers serve it."""
         durations = []
         for version, start_time in self._round_start_times.items():
@@ -203,18 +253,3 @@ class FieldMetrics:
                 last = counts.cumsum().searchsorted(0.99 * counts.sum())
                 durations.append(round(float(times[last]) - start_time, 1))
         return durations
-
-    def build_result(self):
-        byte_counts = np.array(self.interval_bytes or [[math.nan]])
-        round_seconds = self._list_round_seconds() or [math.inf]
-        return {
-            "saved_share": self._compute_saved_share(),
-            "served_share": self._current_count / (self._expected_count or math.nan),
-            "max_lag_rounds": int(self._max_lags.max()),
-            "lagging_device_count": int((self._max_lags > MAX_LAG_ROUNDS).sum()),
-            "time_to_model_seconds": self._model_seconds,
-            "median_round_seconds": float(np.median(round_seconds)),
-            "max_round_seconds": max(round_seconds),
-            "mean_kilobytes": byte_counts.mean() / 1000,
-            "busiest_ratio": (byte_counts.max(axis=1) / byte_counts.mean(axis=1)).max(),
-        }

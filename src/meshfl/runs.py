@@ -148,7 +148,9 @@ def run_fleet(
                 check_topology(run.fleet, plan.division, requires_quorum=rounds is not None)
             settings = plan.settings
             run.check_outputs(settings)
-            schedule = run.select_schedule(plan.node_count, settings.round_interval_seconds)
+            schedule = run.select_schedule(
+                plan.list_region_shapes(), settings.round_interval_seconds
+            )
             options = supervisor.RunOptions(
                 rounds,
                 run.churn_per_hour,
@@ -207,6 +209,7 @@ def _run_simulation(
     history_path: AnyPath | None,
     worker_count: int | None,
 ) -> Report:
+    from meshfl.admin.region_placement import list_region_shapes
     from meshfl.report.progress import ProgressDisplay
     from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
     from meshfl.simulator.plan import SimulationOptions
@@ -223,7 +226,7 @@ def _run_simulation(
     options = SimulationOptions(
         run.seed,
         profile,
-        run.select_schedule(node_count, interval_seconds),
+        run.select_schedule(list_region_shapes(division, node_count), interval_seconds),
         run.churn_per_hour,
         worker_count or choose_worker_count(device_count),
         run.capture_directory,
@@ -311,7 +314,9 @@ class RunRequest:
             self.fleet, settings, is_evaluated=self.is_evaluated, replay_steps=self.replay_steps
         )
 
-    def select_schedule(self, node_count: int, round_seconds: float) -> "FaultSchedule":
+    def select_schedule(
+        self, region_shapes: list[tuple[int, int]], round_seconds: float
+    ) -> "FaultSchedule":
         from meshfl.faults.random_schedule import select_schedule
 
         device_count = len(self.fleet.device_ids)
@@ -319,9 +324,10 @@ class RunRequest:
             self._faults_path,
             self._fault_seed,
             device_count,
-            node_count,
+            sum(node_count for _, node_count in region_shapes),
             round_seconds,
             self.rounds,
+            region_shapes,
         )
 
     def write_outputs(

@@ -10,9 +10,9 @@ from tests.support.commands import run_command
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 SIGNAL_IN_PROVISIONING = """
-from meshfl.admin.registry import OperatorState
-save_registry = OperatorState.save_registry
-OperatorState.save_registry = lambda state: (signal.raise_signal({}), save_registry(state))
+from meshfl.node import config
+write_node_list = config.write_node_list
+config.write_node_list = lambda *arguments: (signal.raise_signal({}), write_node_list(*arguments))
 """
 SIGNAL_IN_IMPORT = """
 class InterruptingFinder:

@@ -56,13 +56,13 @@ def test_a_fleet_starts_with_its_first_district_and_no_other_can(create_fleet, t
     fleet.check_histories()
 
 
-def test_the_largest_of_several_islands_trains(tmp_path):
+def test_each_of_several_islands_trains(tmp_path):
     api.generate_fleet(tmp_path / "fleet", 12, days=7, scenario="uniform")
     links = "".join(f"d{row:07},d{row + 1:07}\n" for row in range(11) if row not in (2, 7))
     (tmp_path / "fleet/links.csv").write_text("source,target\n" + links)
     with pytest.raises(api.InputError, match="'d9' is not in"):
         api.init_fleet(tmp_path / "fleet", tmp_path / "state", node_count=3, installed_ids=["d9"])
     result = run_command("init", tmp_path / "fleet", "--state", tmp_path / "state", "--nodes", 3)
-    assert "5 of 12 devices" in result.output
+    assert "r1 (5 devices), r2 (4 devices), r3 (3 devices)" in result.output
     report = api.run_fleet(tmp_path / "fleet", tmp_path / "state", rounds=2, evaluate=False)
-    assert [cluster.member_count for cluster in report.clusters] == [5]
+    assert [cluster.member_count for cluster in report.clusters] == [5, 4, 3]

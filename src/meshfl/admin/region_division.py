@@ -48,6 +48,7 @@ class RegionMesh:
 
 @dataclass(frozen=True)
 class MeshDivision:
+    mesh: SurveyedTopology
     regions: list[RegionMesh]
     # Pairs of fleet rows in different regions.
     border_links: Integers
@@ -75,7 +76,7 @@ def divide_mesh(
         connected_rows = np.flatnonzero(islands == np.bincount(islands).argmax())
         topology = fleet.device_ids, fleet.positions, links, fleet.link_survey
         region = RegionMesh("", np.arange(device_count), *topology, connected_rows)
-        return MeshDivision([region], NO_LINKS)
+        return MeshDivision(fleet, [region], NO_LINKS)
     names = [name or f"r{number}" for number, (name, _) in enumerate(parts, 1)]
     _check_distinct_names(names)
     row_regions = np.zeros(device_count, np.min_scalar_type(len(parts)))
@@ -223,4 +224,4 @@ def _build_division(
             names, split_links(links, row_regions, len(names)), strict=True
         )
     ]
-    return MeshDivision(regions, links[row_regions[links[:, 0]] != row_regions[links[:, 1]]])
+    return MeshDivision(fleet, regions, links[row_regions[links[:, 0]] != row_regions[links[:, 1]]])

@@ -125,6 +125,12 @@ def join_placements(regions: Sequence[PlacedRegion]) -> Placement:
     )
 
 
+def list_region_shapes(division: MeshDivision, node_count: int) -> list[tuple[int, int]]:
+    """Return the numbers of each region's devices and nodes."""
+    pairs = zip(division.regions, _allocate_nodes(division.regions, range(node_count)), strict=True)
+    return [(len(mesh.device_ids), len(nodes)) for mesh, nodes in pairs]
+
+
 def _report_nodes(
     on_nodes: NodeListener, nodes: list[int], device_ids: list[str], node_ranges: list[range]
 ) -> None:

@@ -3,9 +3,10 @@
 Within the fault model, old disks plus half the empty ones stay under a quarter of the roster, and
 a disk is replaced only after the devices of the previous replacement are confirmed. Devices that
 have left for good count like old disks, because a blackout needs three quarters of the roster.
+These limits apply to each region.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from random import Random
 from typing import Any, get_args
@@ -27,6 +28,9 @@ DISK_DAMAGE: dict[Disk, float] = {"same": 0.0, "old": 1.0, "empty": 0.5, "corrup
 MAX_REPLACED_FRACTION = 0.05
 MAX_DAMAGE = 0.25 - RECOVERY_TOLERANCE
 
+# The numbers of a region's devices and of its nodes.
+RegionShape = tuple[int, int]
+
 
 def select_schedule(
     path: Path | None,
@@ -35,6 +39,7 @@ def select_schedule(
     node_count: int,
     round_interval_seconds: float,
     rounds: int | None,
+    region_shapes: Sequence[RegionShape] = (),
 ) -> FaultSchedule:
     """Return the checked schedule for --faults or --random-faults; empty with neither."""
     if random_seed is None:
@@ -49,6 +54,7 @@ def select_schedule(
         node_count,
         round_seconds=max(round_interval_seconds, MIN_ROUND_SECONDS),
         round_count=max((rounds or DEFAULT_ROUND_COUNT) // 2, 1),
+        region_shapes=region_shapes,
     )
 
 
@@ -60,11 +66,12 @@ def draw_schedule(
     round_seconds: float,
     round_count: int,
     beyond_model: bool = False,
+    region_shapes: Sequence[RegionShape] = (),
 ) -> FaultSchedule:
     """Return overlapping faults that start within about `round_count` rounds."""
     random = Random(f"{seed}/schedule")
     sampler = FaultSampler(
-        random, device_count, node_count, round_seconds, round_count, beyond_model
+        random, device_count, node_count, round_seconds, round_count, beyond_model, region_shapes
     )
     faults = tuple(sampler.draw_faults())
     # A separate generator leaves the other faults of each seed unchanged.
@@ -166,13 +173,15 @@ class FaultSampler:
         round_seconds: float,
         round_count: int,
         beyond_model: bool,
+        region_shapes: Sequence[RegionShape] = (),
     ) -> None:
         self._random = random
         self._device_count, self._node_count = device_count, node_count
         self._round_seconds, self._round_count = round_seconds, round_count
         self._beyond_model = beyond_model
-        # In devices.
-        self._damage_budget = MAX_DAMAGE * device_count
+        self._region_shapes = region_shapes or [(device_count, node_count)]
+        # In devices. All of them may be in any one region.
+        self._lost_count = 0.0
 
     def draw_faults(self) -> list[Fault]:
         random = self._random
@@ -197,8 +206,11 @@ class FaultSampler:
         return faults
 
     def fits_budget(self, disk: Disk, node_count: int) -> bool:
-        device_count = node_count * -(-self._device_count // self._node_count)
-        return DISK_DAMAGE[disk] * device_count < self._damage_budget
+        return all(
+            DISK_DAMAGE[disk] * node_count * -(-size // nodes)
+            < MAX_DAMAGE * size - self._lost_count
+            for size, nodes in self._region_shapes
+        )
 
     def _draw_timing(self, min_rounds: float = 0.02, max_rounds: float = 12) -> dict[str, Any]:
         """Return start conditions, and a duration between `min_rounds` and `max_rounds`."""
@@ -241,8 +253,8 @@ class FaultSampler:
         """Return the faults that reduce the damage budget for the whole schedule."""
         faults: list[Fault] = []
         if self._random.random() < 0.15:
-            count = int(MAX_REPLACED_FRACTION * self._device_count)
-            self._damage_budget -= count
+            count = int(MAX_REPLACED_FRACTION * min(self._region_shapes)[0])
+            self._lost_count += count
             timing = self._draw_timing(4, 12)
             faults.append(
                 schedule.DeviceChurn(
@@ -250,7 +262,7 @@ class FaultSampler:
                 )
             )
         if self._random.random() < 0.1:
-            self._damage_budget -= DISK_DAMAGE["empty"]
+            self._lost_count += DISK_DAMAGE["empty"]
             targets = self._draw_single_targets(1)
             faults.append(schedule.DeviceCrash(targets=targets, wipe=True, **self._draw_timing()))
         return faults

@@ -3,6 +3,7 @@
 import math
 import os
 import secrets
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,7 +14,7 @@ from msgspec.structs import asdict, replace
 
 from meshfl.admin.provisioning import provision_fleet
 from meshfl.admin.region_division import MeshDivision
-from meshfl.admin.region_placement import NodeListener
+from meshfl.admin.region_placement import NodeListener, list_region_shapes
 from meshfl.admin.settings import (
     build_settings,
     get_run_defaults,
@@ -76,6 +77,15 @@ class StatePlan:
     @property
     def is_new(self) -> bool:
         return self.division is not None
+
+    def list_region_shapes(self) -> list[tuple[int, int]]:
+        """Return the numbers of each region's devices and nodes."""
+        if self.division:
+            return list_region_shapes(self.division, self.node_count)
+        counts = defaultdict(list)
+        for entry in read_node_list(self.state_directory):
+            counts[entry.region].append(entry.device_count)
+        return [(sum(sizes), len(sizes)) for sizes in counts.values()]
 
     def create_state(self, on_nodes: NodeListener | None = None) -> None:
         """Provision the nodes on loopback addresses, unless they exist, and record the run."""

@@ -22,6 +22,7 @@ from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
 from meshfl.simulator.minorities import MinorityCheck
 from meshfl.simulator.plan import SimulationOptions, SimulationPlan
 from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
+from meshfl.simulator.region_campaign import build_region_simulation, has_regions, run_regions
 from meshfl.simulator.replacements import has_replacement, run_replacement
 from meshfl.simulator.simulation import Simulation
 from meshfl.synthetic.scenarios import Territory
@@ -155,6 +156,8 @@ def run_seed(seed: int, *, beyond_model: bool = False, **case_options: Any) -> C
     if has_replacement(case.options) and not beyond_model:
         result.failures += run_replacement(case.options)
         result.failures += run_replacement(case.options, is_copy=True)
+    if has_regions(seed) and not beyond_model:
+        result.failures += run_regions(build_region_simulation(case.fleet, case.options))
     if beyond_model:
         rules = {rule for rule, _ in result.failures} - {"exception", "device_error"}
         result.unpromised_rules = sorted(

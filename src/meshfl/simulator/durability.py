@@ -20,7 +20,7 @@ class DurabilityCheck:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
         self._device_nodes: dict[str, str] = {}
-        self._proposal_times: dict[int, float] = {}
+        self._proposal_times: dict[tuple[str, int], float] = {}
         self._saves: list[tuple[float, Save]] = []
         simulation.entry_listeners.append(self._observe_entry)
 
@@ -38,7 +38,8 @@ class DurabilityCheck:
             for witness in save.witnesses:
                 node = self._device_nodes[witness]
                 # The witness acknowledged the version between the collect wave and the proposal.
-                first = sum(time <= self._proposal_times[save.version] for time, _ in disks[node])
+                proposal_time = self._proposal_times[save.cluster_id, save.version]
+                first = sum(time <= proposal_time for time, _ in disks[node])
                 held = (
                     versions for time, versions in disks[node][first - 1 :] if time <= save_time
                 )
@@ -52,7 +53,8 @@ class DurabilityCheck:
         if isinstance(entry.event, Provision):
             self._device_nodes |= dict.fromkeys(entry.event.device_ids, entry.node)
         elif isinstance(entry.event, Propose):
-            self._proposal_times.setdefault(entry.event.epoch, entry.time)
+            for head in entry.event.heads:
+                self._proposal_times.setdefault((head.cluster_id, entry.event.epoch), entry.time)
         elif isinstance(entry.event, Save):
             self._saves.append((entry.time, entry.event))
 

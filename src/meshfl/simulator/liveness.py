@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from meshfl.admin.placement import format_node_name
 from meshfl.checker.liveness import MAX_LAG_ROUNDS
 from meshfl.faults.schedule import SlowDisk
 from meshfl.protocol.history import Decide, Entry, Propose, Save
@@ -9,10 +10,11 @@ from meshfl.simulator.simulation import Simulation
 
 
 class LivenessCheck:
-    """A fleet is live once every cluster has saved, and every device serves, a new version."""
+    """A region is live once every cluster has saved, and every device serves, a new version."""
 
-    def __init__(self, simulation: Simulation) -> None:
-        self._simulation = simulation
+    def __init__(self, simulation: Simulation, region: int = 0) -> None:
+        self._simulation, self._region = simulation, region
+        self._nodes = set(map(format_node_name, simulation.operators[region].nodes))
         # A proposal that is never decided may have a higher number than later ones.
         self._proposed_epochs = {0}
         self._saved_versions: dict[str, int] = {}
@@ -25,6 +27,8 @@ class LivenessCheck:
         return self._simulation.run_until(lambda: self._is_live(old_epochs), timeout_seconds)
 
     def _observe_entry(self, entry: Entry) -> None:
+        if entry.node not in self._nodes:
+            return
         if isinstance(entry.event, Propose):
             self._proposed_epochs.add(entry.event.epoch)
         elif isinstance(entry.event, Save):
@@ -35,8 +39,8 @@ class LivenessCheck:
         if not self._has_progressed:
             return False
         self._has_progressed = False
-        statuses = self._simulation.get_statuses().values()
-        return len(statuses) == self._simulation.device_count and all(
+        statuses = self._simulation.get_statuses(self._region).values()
+        return len(statuses) == self._simulation.operators[self._region].device_count and all(
             status.serving is not None
             and status.serving.version not in old_epochs
             and self._saved_versions.get(status.cluster_id or "", 0) not in old_epochs

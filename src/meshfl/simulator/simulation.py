@@ -56,6 +56,8 @@ class RegionOperator:
         self.placement = plan.placement
         self.nodes = sorted(set(plan.placement.device_nodes.tolist()))
         self.signer = ChangeSigner(plan.placement, plan.options.change_batch_seconds)
+        # The devices that exist, and those that were replaced.
+        self.device_count = len(plan.placement.device_ids)
         self.revoked_devices = BitMap()
         self.new_indexes = count(len(plan.placement.device_ids))
         # The current device at each site whose first device was replaced.
@@ -77,8 +79,6 @@ class Simulation:
         # The history of all nodes in time order; empty unless `keep_history`.
         self.entries: list[Entry] = []
         self.outcomes: dict[int, NodeOutcome] = {}
-        # The devices that exist.
-        self.device_count = len(placement.device_ids)
         self.operators = list(map(RegionOperator, plan.list_regions()))
         # Those of the first region.
         self.revoked_devices = self.operators[0].revoked_devices
@@ -111,6 +111,10 @@ class Simulation:
                 self._publish_entries()
         finally:
             self._shard.close()
+
+    @property
+    def device_count(self) -> int:
+        return sum(operator.device_count for operator in self.operators)
 
     def get_hosts(self) -> dict[int, Host]:
         """Return the host of each running node, for inspection. Needs a `worker_count` of 1."""
@@ -188,14 +192,14 @@ class Simulation:
         operator.enrollments[index] = Enroll(nodes[0], devices.get(site, site), spec)
         for node in sorted(set(nodes)):
             self._send_event(self.time, node, operator.enrollments[index])
-        self.device_count += 1
+        operator.device_count += 1
         return index
 
     def revoke_device(self, index: int, nodes: Sequence[int] = (), region: int = 0) -> None:
         """Tell `nodes`, or else all nodes, as an operator would who reaches all sides of a cut."""
         for node in nodes or self.operators[region].nodes:
             self._send_event(self.time, node, Revoke(index))
-        self.device_count -= 1
+        self.operators[region].device_count -= 1
         self.operators[region].revoked_devices.add(index)
 
     def switch_incarnation(self, node: int, is_copy: bool = False) -> None:
