@@ -24,7 +24,7 @@ MIN_HISTORY_DAYS = 7
 # The weight of a day in a mean, relative to that of the next day.
 PROFILE_DECAY = 0.9
 # The weight of a day of the other type.
-OTHER_DAY_TYPE_WEIGHT = 0.2
+OTHER_DAY_TYPE_WEIGHT = 0.05
 # A driver is one variable, clipped to a range, and divided by a typical change. The ranges follow
 # heating and cooling, an inverter's limit, and a turbine's power curve.
 DRIVERS = (
