@@ -22,8 +22,8 @@ def start_command(tmp_path):
 def create_fleet(tmp_path_factory):
     """Return a function that provisions a ProcessFleet. Its processes end with the test."""
     with ExitStack() as stack:
-        yield lambda *arguments: stack.enter_context(
-            closing(ProcessFleet(tmp_path_factory.mktemp("fleet"), *arguments))
+        yield lambda *arguments, **options: stack.enter_context(
+            closing(ProcessFleet(tmp_path_factory.mktemp("fleet"), *arguments, **options))
         )
 
 

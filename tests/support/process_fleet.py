@@ -26,11 +26,14 @@ class ProcessFleet:
         scenario="uniform",
         transport="stream",
         init_options=(),
+        **fleet_options,
     ):
         """The default scenario has one cluster, which keeps 3 members while a node is down."""
         self.directory, self.state = directory, directory / "state"
         self.processes = {}
-        generate_fleet(directory / "fleet", device_count, days=7, scenario=scenario)
+        generate_fleet(
+            directory / "fleet", device_count, scenario=scenario, **{"days": 7} | fleet_options
+        )
         arguments = ["--state", self.state, "--nodes", node_count, "--round-interval", 0.5]
         arguments += ["--transport", transport, *init_options]
         assert run_command("init", directory / "fleet", *arguments).exit_code == 0

@@ -1,6 +1,6 @@
 """The mesh that a registry describes, after all signed changes."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
 
@@ -31,17 +31,22 @@ class MeshGraph:
         return label_components(len(self.device_nodes), links.astype(np.int64))
 
 
-def build_mesh_graph(registry: Registry) -> MeshGraph:
-    device_nodes = np.full(len(registry.device_ids), -1)
+def iterate_specs(registry: Registry) -> Iterator[tuple[int, DeviceSpec]]:
+    """Yield each device's spec with the index of its node in Registry.nodes."""
     decoder = msgpack.Decoder(list[DeviceSpec])
     change_log = registry.build_change_log()
-    specs = []
     for node, record in enumerate(registry.nodes):
         for spec in change_log.apply_to_specs(
             record.config.name, decoder.decode(record.initial_specs)
         ):
-            device_nodes[spec.index] = node
-            specs.append(spec)
+            yield node, spec
+
+
+def build_mesh_graph(registry: Registry) -> MeshGraph:
+    device_nodes, specs = np.full(len(registry.device_ids), -1), []
+    for node, spec in iterate_specs(registry):
+        device_nodes[spec.index] = node
+        specs.append(spec)
     return MeshGraph(device_nodes, list_links(specs))
 
 

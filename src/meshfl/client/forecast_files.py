@@ -35,7 +35,7 @@ def write_forecast_parquet(path: Path, batches: Iterable[Sequence[Forecast]]) ->
         raise InputError("this bundle has no PyArrow; pass an --output that ends in .csv") from None
 
     types = {
-        **dict.fromkeys(("origin", "timestamp"), pa.timestamp("s", "UTC")),
+        **dict.fromkeys(("origin", "timestamp", "weather_issue_time"), pa.timestamp("s", "UTC")),
         **dict.fromkeys(LOAD_COLUMNS + PEAK_COLUMNS, pa.float64()),
         "version": pa.int64(),
         "stale": pa.bool_(),
@@ -67,4 +67,7 @@ def _build_columns(
         "stale": repeat_values(f.stale for f in forecasts),
         "stale_reason": repeat_values(f.stale_reason for f in forecasts),
         **{name: repeat_values(getattr(f, name) for f in forecasts) for name in PEAK_COLUMNS},
+        "weather_issue_time": repeat_values(
+            f.weather_issue_time and convert_time(f.weather_issue_time) for f in forecasts
+        ),
     }

@@ -39,6 +39,7 @@ from meshfl.client.schema import (
     ReadingReceipt,
     SavedVersion,
 )
+from meshfl.client.weather import WEATHER_PATH, WeatherInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.protocol.records import compute_hash
 
@@ -48,6 +49,8 @@ DEFAULT_TIMEOUT_SECONDS = 5.0
 # A request that an overloaded node refuses is repeated for this multiple of the client's timeout.
 RETRY_TIMEOUT_FACTOR = 6
 CHANGES_PATH = "/v1/changes"
+# A POST to these takes the read token, since only the authority's signature makes it valid.
+SIGNED_PATHS = CHANGES_PATH, WEATHER_PATH
 CHANGE_LOG_PATH = "/v1/change-log"
 FLEET_DEVICES_PATH = "/v1/fleet/devices"
 ABSENT_DEVICES_PATH = "/v1/fleet/absent-devices"
@@ -322,6 +325,9 @@ class NodeClient:
         query = f"?start={start}" + ("" if limit is None else f"&limit={limit}")
         return self._get_json(CHANGE_LOG_PATH + query, ChangePage)
 
+    def get_weather(self) -> WeatherInfo:
+        return self._get_json(WEATHER_PATH, WeatherInfo)
+
     def is_ready(self) -> bool:
         try:
             self.send_request("GET", "/readyz")
@@ -386,7 +392,7 @@ class NodeClient:
         # On loopback, the node's own user can post without the token.
         if (
             method == "POST"
-            and not path.startswith(CHANGES_PATH)
+            and not path.startswith(SIGNED_PATHS)
             and (self._tls_context or is_loopback(self._parts.hostname or ""))
             and self._write_token_file
         ):

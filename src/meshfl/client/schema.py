@@ -112,6 +112,7 @@ class Forecast(Struct, frozen=True):
 
     `peak_kw` and `peak_upper_kw` are the 50% and 90% quantiles of the highest load of these steps.
     `overload_probability` is that of import or export over `rating_kw`; null without a rating.
+    `weather_issue_time` is that of the weather forecast that covered the first step, or null.
     """
 
     origin: Timestamp
@@ -130,6 +131,7 @@ class Forecast(Struct, frozen=True):
     peak_upper_kw: float | None = None
     rating_kw: float | None = None
     overload_probability: float | None = None
+    weather_issue_time: Timestamp | None = None
 
 
 class Overload(Struct, frozen=True):

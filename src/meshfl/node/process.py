@@ -124,6 +124,8 @@ async def _serve(
         node.host.record_visible_range()
         if prepare_node:
             prepare_node(node)
+        if node.forecasting:
+            await node.forecasting.weather.attach_host(node.host)
         is_small = len(node.host.specs) <= MAX_TRIMMED_DEVICE_COUNT
         if is_small:
             limit_sqlite_heap()

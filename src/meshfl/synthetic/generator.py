@@ -18,8 +18,8 @@ from meshfl.synthetic.recipe import Recipe, RecipeSource, format_device_id
 from meshfl.synthetic.scenarios import SCENARIOS, Scenario, get_scenario
 from meshfl.synthetic.tags import Tag, write_tags
 from meshfl.synthetic.weather import IRRADIANCE_UNIT_W_M2, assign_weather_zones, generate_conditions
-from meshfl.synthetic.weather_forecasts import simulate_forecasts
-from meshfl.weather.issues import HOUR_SECONDS
+from meshfl.synthetic.weather_forecasts import ISSUE_INTERVAL_HOURS, simulate_forecasts
+from meshfl.weather.issues import HOUR_SECONDS, MAX_LEAD_HOURS
 
 __all__ = ["SCENARIOS", "format_device_id", "generate_fleet"]
 
@@ -152,15 +152,17 @@ def _write_weather(
     """Write forecasts of the weather that drives the loads. Return the names of the zones."""
     from meshfl.readings.weather_file import write_weather_file
 
+    extra_days, issue_count = -(-MAX_LEAD_HOURS // 24), days * 24 // ISSUE_INTERVAL_HOURS
     temperature, irradiance = (
-        values.reshape(len(values), days * 24, -1).mean(axis=2)
-        for values in generate_conditions(seed, days, scenario.weather_locality)
+        values.reshape(len(values), -1, HOUR_SECONDS // DEFAULT_STEP_SECONDS).mean(axis=2)
+        for values in generate_conditions(seed, days, scenario.weather_locality, extra_days)
     )
     hours, forecasts = simulate_forecasts(
         {"temperature_c": temperature, "irradiance_w_m2": irradiance * IRRADIANCE_UNIT_W_M2},
         np.random.default_rng([seed, 7]),
     )
-    timestamps = recipes.FIRST_STEP * DEFAULT_STEP_SECONDS + hours * HOUR_SECONDS
+    timestamps = recipes.FIRST_STEP * DEFAULT_STEP_SECONDS + hours[:issue_count] * HOUR_SECONDS
+    forecasts = {name: values[:, :issue_count] for name, values in forecasts.items()}
     names = [f"zone-{number}" for number in range(len(temperature))]
     write_weather_file(directory / "weather.parquet", names, timestamps, forecasts)
     return np.array(names, object)

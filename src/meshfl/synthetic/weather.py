@@ -38,18 +38,22 @@ def generate_weather(seed: int, days: int, locality: float) -> Weather:
 
 
 def generate_conditions(
-    seed: int, days: int, locality: float
+    seed: int, days: int, locality: float, extra_days: int = 0
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     """Return the temperature in °C, and the irradiance in IRRADIANCE_UNIT_W_M2, as [zone, step].
 
-    They start in early April. `locality` weights each zone's own part.
+    They start in early April. `locality` weights each zone's own part. `extra_days` extends the
+    weather, and changes none of the first `days`.
     """
-    random = np.random.default_rng([seed, 1])
-    hours = np.arange(days * DAY_STEPS) * 24 / DAY_STEPS
+    random, extra_random = (np.random.default_rng([seed, purpose]) for purpose in (1, 8))
+    hours = np.arange((days + extra_days) * DAY_STEPS) * 24 / DAY_STEPS
 
     def draw_field(period_hours: float) -> NDArray[np.float64]:
         knots = np.arange(0, hours[-1] + period_hours, period_hours)
-        draws = random.standard_normal((ZONES_PER_AXIS**2 + 1, len(knots)))
+        count = np.count_nonzero(knots < hours[days * DAY_STEPS - 1] + period_hours)
+        row_count = ZONES_PER_AXIS**2 + 1
+        extra_draws = extra_random.standard_normal((row_count, len(knots) - count))
+        draws = np.hstack([random.standard_normal((row_count, count)), extra_draws])
         zones = np.sqrt(1 - locality**2) * draws[0] + locality * draws[1:]
         return np.array([np.interp(hours, knots, zone) for zone in zones])
 

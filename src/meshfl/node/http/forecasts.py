@@ -175,6 +175,7 @@ class ForecastHandlers:
         sensor = get_forecasting(self._node).workload.get_sensor_status(spec.index)
         causes = find_stale_causes(status, sensor, self._node.config.settings, time.time())
         rating_kw = self._ratings.load_ratings().get(spec.device_id)
+        issue_time = forecast.weather_issue_time
         return schema.Forecast(
             origin=_convert_timestamp(forecast.origin),
             timestamps=list(map(_convert_timestamp, forecast.timestamps)),
@@ -192,6 +193,7 @@ class ForecastHandlers:
             rating_kw=rating_kw,
             overload_probability=rating_kw
             and forecast.peak.compute_overload_probability(rating_kw),
+            weather_issue_time=None if issue_time is None else _convert_timestamp(issue_time),
         )
 
 
