@@ -9,6 +9,7 @@ Errors are the MAE of `median_kw` over the device's mean absolute load, relative
 """
 
 import argparse
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -16,6 +17,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import load_workload
 from benchmarks.served_accuracy import train_clusters

@@ -1,4 +1,5 @@
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -68,9 +69,15 @@ def test_weather_lowers_the_error_and_keeps_the_coverage(sample, plain_loads):
 
 def test_late_or_unrelated_weather_does_no_harm(sample, plain_loads):
     plain_error, plain_coverage = sample.score_loads(plain_loads)
-    for select_issues in (lambda issues: issues[::8], lambda issues: shift_issues(issues, 9 * 24)):
-        error, coverage = sample.score_loads(sample.forecast_loads(select_issues))
-        assert error < 1.005 * plain_error and coverage > plain_coverage - 0.02
+    error, coverage = sample.score_loads(sample.forecast_loads(lambda issues: issues[::8]))
+    assert error < plain_error and coverage > plain_coverage - 0.02
+    # One series of unrelated weather can match a load by chance for weeks.
+    scores = [
+        sample.score_loads(sample.forecast_loads(partial(shift_issues, hours=24 * days)))
+        for days in (3, 6, 9, 12)
+    ]
+    error, coverage = np.mean(scores, axis=0)
+    assert error < 1.005 * plain_error and coverage > plain_coverage - 0.01
 
 
 def test_leads_without_weather_are_unchanged(sample):

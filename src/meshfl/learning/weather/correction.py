@@ -18,7 +18,7 @@ from meshfl.readings.series import SeriesBatch
 from meshfl.weather.issues import HOUR_SECONDS
 
 # The correction grows from none to all between these values of WeatherFit.skills.
-SKILL_RANGE = (0.03, 0.2)
+SKILL_RANGE = (0.0, 0.1)
 # The network's newest readings say more about the next hour than hourly weather does.
 RAMP_HOURS = 2.0
 # The forecast also moves toward the linear one, by this multiple of that one's gain.

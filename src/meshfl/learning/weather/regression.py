@@ -15,6 +15,7 @@ from meshfl.learning.weather.grid import MIN_HISTORY_DAYS, Doubles, Drivers, Gri
 
 # In blocks of a typical anomaly.
 RIDGE_PENALTY = 3.0
+STANDARD_ERROR_COUNT = 2.0
 FOLD_COUNT = 4
 FOLD_DAYS = 2
 # Anomalies are clipped to this multiple of their mean magnitude.
@@ -30,7 +31,8 @@ class WeatherFit(NamedTuple):
     plain_loads: Doubles
     # [device, future block]: the past error of the former over that of the latter.
     error_ratios: Doubles
-    # [device]: the share of the past anomalies that the signal explains. 0 with too few readings.
+    # [device]: the share of the past anomalies that the signal surely explains. It is 0 with too
+    # few readings.
     skills: Doubles
 
 
@@ -44,7 +46,7 @@ def fit_weather(grid: Grid, drivers: Drivers, loads: Doubles, lead_count: int) -
     anomalies = (anomalies / (scales + 1e-12)).clip(-MAX_ANOMALY, MAX_ANOMALY)
     is_fitted = has_anomaly & drivers.is_known[:past_count]
     signals = _fit_signals(grid, drivers.anomalies, anomalies, is_fitted)
-    skills = 1 - _compare_errors(anomalies - signals[:, :past_count], anomalies, is_fitted)
+    skills = _estimate_skills(grid, anomalies * is_fitted, signals[:, :past_count] * is_fitted)
     skills *= is_fitted.sum(axis=1) >= (MIN_HISTORY_DAYS - 1) * grid.day_blocks
     past_signals = signals[:, :past_count] * has_anomaly
     # [device, feature, origin]
@@ -86,6 +88,18 @@ def _fit_signals(grid: Grid, drivers: Doubles, anomalies: Doubles, is_fitted: Ma
         is_held_out[-grid.day_blocks :] = False
         signals[:, :past_count][:, is_held_out] = (coefficients @ past)[:, 0, is_held_out]
     return np.asarray(signals)
+
+
+def _estimate_skills(grid: Grid, anomalies: Doubles, signals: Doubles) -> Doubles:
+    """Return a lower confidence bound. Unrelated weather can match a few days by chance."""
+    totals, residuals = (
+        np.abs(part).reshape(len(part), -1, grid.day_blocks).sum(axis=2)
+        for part in (anomalies, anomalies - signals)
+    )
+    sums = totals.sum(axis=1) + 1e-9
+    ratios = (residuals.sum(axis=1) + 1e-9) / sums
+    standard_errors = np.sqrt(((residuals - ratios[:, None] * totals) ** 2).sum(axis=1)) / sums
+    return np.asarray(1 - ratios - STANDARD_ERROR_COUNT * standard_errors)
 
 
 def _fit_lead(
