@@ -81,7 +81,10 @@ def main():
     logs = [json.loads(path.with_suffix(".json").read_text()) for path in paths.values()]
     summary = summarize_logs(logs) | {"missing_node_count": logs[0]["node_count"] - len(logs)}
     print(json.dumps(summary), flush=True)
-    has_recovered = print_gaps(paths, logs)
+    has_regions = bool(next(read_history(next(iter(paths.values())))).event.get_region().name)
+    if has_regions and logs[0]["faults"]:
+        parser.error("the analysis of faults needs one log; run regions with TRIALS of 0")
+    has_recovered = has_regions or print_gaps(paths, logs)
     command = [sys.executable, "-m", "meshfl", "report", run_directory / "fleet", *paths.values()]
     command += ["--time-to-model", "--report", run_directory / "report.json"]
     has_failed = subprocess.run(command).returncode or not has_recovered

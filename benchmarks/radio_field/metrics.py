@@ -88,6 +88,7 @@ class FieldMetrics:
             "p99_round_seconds": float(np.percentile(round_seconds, 99, method="higher")),
             "max_round_seconds": max(round_seconds),
             "mean_kilobytes": byte_counts.mean() / 1000,
+            "busiest_kilobytes": byte_counts.max() / 1000,
             "busiest_ratio": (byte_counts.max(axis=1) / byte_counts.mean(axis=1)).max(),
         }
 

@@ -13,6 +13,19 @@ from tests.support.commands import run_command, run_json
 from tests.support.waiting import wait_until
 
 BRIDGES = ((0, 0), (1, 0)), ((1, 1), (2, 0)), ((0, 1), (2, 1))
+# Device 59 is the last index of the second region.
+FAULTS = """
+[[faults]]
+kind = "crash"
+targets = [0]
+at_round = 1
+duration_seconds = 0.2
+[[faults]]
+kind = "device_crash"
+targets = [59]
+at_round = 1
+duration_seconds = 0.2
+"""
 
 
 def get_status(fleet, *options):
@@ -117,3 +130,38 @@ def test_a_small_island_joins_the_first_region_that_is_linked_to_it(create_towns
         fleet.start_node(node)
     fleet.wait_for_new_version(*fleet.list_nodes("a"))
     assert api.connect_fleet(fleet.state, region="a").get_device(device_id).cluster_id == "a-c1"
+
+
+def test_audit_names_a_region_without_a_capture(tmp_path):
+    fleet = api.generate_fleet(tmp_path / "fleet", 40, days=7, scenario="uniform", tag_samples=True)
+    state, capture = tmp_path / "state", tmp_path / "capture"
+    api.run_fleet(
+        fleet,
+        state,
+        rounds=1,
+        node_count=4,
+        region_size=20,
+        capture_directory=capture,
+        evaluate=False,
+    )
+    assert run_json("audit", "--state", state, capture)["status"] == "passed"
+    next(capture.glob("r2-node-2-*")).unlink()
+    result = run_command("audit", fleet.path, capture)
+    assert result.exit_code == 2 and "of the region 'r2'" in result.output
+    next(capture.glob("r2-node-3-*")).unlink()
+    result = run_command("audit", fleet.path, capture, state / "node-0")
+    assert result.exit_code == 2 and "the region 'r2'" in result.output
+
+
+def test_up_applies_faults_in_every_region(tmp_path):
+    fleet = api.generate_fleet(tmp_path / "fleet", 60, days=7, scenario="uniform")
+    faults = tmp_path / "faults.toml"
+    faults.write_text(FAULTS)
+    options = {"node_count": 6, "region_size": 30, "faults_path": faults, "evaluate": False}
+    report = api.run_fleet(
+        fleet, tmp_path / "state", rounds=8, round_interval_seconds=0.3, **options
+    )
+    assert [cluster.member_count for cluster in report.clusters] == [30, 30]
+    histories = [(tmp_path / f"state/node-{node}/history.jsonl").read_text() for node in (0, 5)]
+    assert [history.count('"type":"start"') for history in histories] == [2, 2]
+    assert run_json("verify", tmp_path / "state")["status"] == "passed"

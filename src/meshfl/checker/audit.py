@@ -1,5 +1,6 @@
 """Checks P5: searches captured messages, records, logs and metrics for tagged samples."""
 
+from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from hashlib import blake2b
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from meshfl.checker.capture import CAPTURE_SUFFIX, read_capture
+from meshfl.checker.capture import CAPTURE_SUFFIX, get_region_prefix, read_capture
 from meshfl.checker.capture_coverage import is_wave_message
 from meshfl.checker.encodings import NumberView, decode_message_scalars, decode_views
 from meshfl.checker.run_search import RunIndex
@@ -95,9 +96,10 @@ class Auditor:
                 f"expected tags of {TAG_LENGTH} samples; run `meshfl generate --tag-samples`"
             )
         self.report = AuditReport(len(tags))
-        # The device indexes that sent any captured message, and that received one of a wave.
-        self.sources: set[int] = set()
-        self.targets: set[int] = set()
+        # By region prefix, the device indexes that sent any captured message, and that received
+        # one of a wave.
+        self.sources: dict[str, set[int]] = defaultdict(set)
+        self.targets: dict[str, set[int]] = defaultdict(set)
         self._tags = tags
         loads = np.array([tag.load_kw for tag in tags])
         self._run_index, self._value_index = RunIndex(loads), ValueIndex(loads)
@@ -131,11 +133,12 @@ class Auditor:
     def _read_distinct_payloads(self, path: Path) -> Iterator[list[bytes]]:
         """Yield batches of about CHUNK_BYTES. Most messages are relayed copies of earlier ones."""
         payloads: list[bytes] = []
-        batch_bytes = 0
+        batch_bytes, prefix = 0, get_region_prefix(path)
+        sources, targets = self.sources[prefix], self.targets[prefix]
         for source, target, payload in read_capture(path):
-            self.sources.add(source)
+            sources.add(source)
             if is_wave_message(payload):
-                self.targets.add(target)
+                targets.add(target)
             self.report.message_count += 1
             self.report.byte_count += len(payload)
             digest = blake2b(payload, digest_size=16).digest()

@@ -5,6 +5,7 @@ A file is `CAPTURE_HEADER` followed by records. A record is three little-endian 
 file, so that a crash can truncate only a file's last record.
 """
 
+import re
 import struct
 import tempfile
 from collections.abc import Iterator
@@ -38,6 +39,11 @@ class CaptureWriter:
 
     def close(self) -> None:
         self._file.close()
+
+
+def get_region_prefix(path: Path) -> str:
+    """Return the `Region.cluster_prefix` that starts the name of a node's capture file."""
+    return match[1] if (match := re.match(r"([\w.]+-)node-\d+-", path.name)) else ""
 
 
 def read_capture(path: Path) -> Iterator[tuple[int, int, bytes]]:

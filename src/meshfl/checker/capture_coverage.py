@@ -1,6 +1,6 @@
 """Finds the node processes and devices of an audited run whose messages are in no capture."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import groupby, pairwise
 from pathlib import Path
@@ -11,6 +11,7 @@ from meshfl.client.results import has_foreign_content, is_results_archive
 from meshfl.client.status import format_names
 from meshfl.protocol.history import Boot
 from meshfl.protocol.mesh_messages import Reply
+from meshfl.protocol.regions import Region
 from meshfl.protocol.round_messages import Collect
 
 # A MessagePack array header of any length up to 15, followed by the tag of the message type.
@@ -30,6 +31,7 @@ class RecordedProcess:
     capture_file: str
     start_time: float
     end_time: float
+    region_names: tuple[str, ...] = ()
 
     def overlaps_process(self, other: "RecordedProcess") -> bool:
         return self.start_time <= other.end_time and other.start_time <= self.end_time
@@ -43,18 +45,29 @@ def is_wave_message(payload: bytes) -> bool:
     return payload[:2] in WAVE_MESSAGE_PREFIXES
 
 
-def list_missing_captures(files: Sequence[Path], uncaptured_devices: Collection[int]) -> list[str]:
+def list_missing_captures(
+    files: Sequence[Path], uncaptured_devices: Mapping[str, Collection[int]]
+) -> list[str]:
     """Describe what the captures among `files` lack.
 
-    `uncaptured_devices` holds the indexes that received a wave message and are no source.
+    `uncaptured_devices` holds, by the prefix of each region with a capture, the indexes that
+    received a wave message and are no source.
     """
     descriptions = [
         f"{process.node}, started at Unix time {process.start_time:.0f} ({process.history_path})"
         for process in find_uncaptured_processes(files)
     ]
-    if uncaptured_devices:
-        indexes = format_names([str(index) for index in sorted(uncaptured_devices)])
-        descriptions.append(f"device indexes {indexes}, to which captured messages were sent")
+    for prefix, devices in sorted(uncaptured_devices.items()):
+        if devices:
+            indexes = format_names([str(index) for index in sorted(devices)])
+            indexes += prefix and f" of the region {prefix[:-1]!r}"
+            descriptions.append(f"device indexes {indexes}, to which captured messages were sent")
+    # A simulator's capture has no prefix, and covers all regions.
+    if any(uncaptured_devices):
+        processes = read_distinct_processes(files)
+        names = dict.fromkeys(name for process in processes for name in process.region_names)
+        missing = (name for name in names if Region(name).cluster_prefix not in uncaptured_devices)
+        descriptions += (f"the region {name!r}" for name in missing)
     return descriptions
 
 
@@ -137,7 +150,14 @@ def read_processes(path: Path) -> list[RecordedProcess]:
         for entry in filter(None, map(decode_entry, file)):
             if isinstance(event := entry.event, Boot):
                 processes.append(
-                    RecordedProcess(path, entry.node, event.capture_file, entry.time, entry.time)
+                    RecordedProcess(
+                        path,
+                        entry.node,
+                        event.capture_file,
+                        entry.time,
+                        entry.time,
+                        event.get_region().names,
+                    )
                 )
                 current_processes[entry.node] = processes[-1]
             elif entry.node in current_processes:

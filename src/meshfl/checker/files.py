@@ -1,7 +1,7 @@
 """Finds input files and reads histories."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from fnmatch import fnmatchcase
 from io import BytesIO
 from itertools import zip_longest
@@ -17,6 +17,7 @@ from meshfl.protocol.history import Boot, Commit, Entry, Persist, Traffic
 
 HISTORY_PATTERNS = ("*.jsonl", f"*{RESULTS_SUFFIX}")
 ENTRY_PREFIX = b'{"time"'
+BOOT_TAG = b'"boot"'
 ENTRY_DECODER = msgspec.json.Decoder(Entry)
 
 
@@ -87,6 +88,28 @@ def read_histories(paths: Iterable[Path]) -> Iterator[Entry]:
             yield from (
                 (msgspec.structs.replace(e, node=name) for e in entries) if index else entries
             )
+
+
+def group_by_region(paths: Sequence[Path]) -> list[list[Path]]:
+    """Split `paths` into groups that share no region, so that one at a time can be in memory."""
+    first_entries = {path: next(read_history(path), None) for path in paths}
+    boots = {path: e.event for path, e in first_entries.items() if e and isinstance(e.event, Boot)}
+    regions = {path: boot.get_region() for path, boot in boots.items()}
+    if len(set(regions.values())) < 2 or any(map(_has_several_regions, regions)):
+        return [list(paths)]
+    groups = defaultdict(list)
+    for path in paths:
+        groups[regions.get(path)].append(path)
+    return list(groups.values())
+
+
+def _has_several_regions(path: Path) -> bool:
+    """A simulator's history has, as does a concatenation of those of nodes."""
+    if is_results_archive(path):
+        return False
+    with path.open("rb") as file:
+        entries = (decode_entry(line) for line in file if BOOT_TAG in line)
+        return len({e.event.get_region() for e in entries if e and isinstance(e.event, Boot)}) > 1
 
 
 def assign_copies(groups: list[list[Path]]) -> Iterator[tuple[int, Path]]:

@@ -7,14 +7,14 @@ A claim such as a quorum is proven, refuted or unverified. It is unverified when
 evidence may have been in a lost history, or in the tail of one that ends without a Stop event.
 """
 
-from collections import defaultdict
+from collections import ChainMap, defaultdict
 from collections.abc import Iterable
 from itertools import combinations
 from pathlib import Path
 
 from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence, expand_ranges
-from meshfl.checker.files import HISTORY_PATTERNS, find_files, read_histories
+from meshfl.checker.files import HISTORY_PATTERNS, find_files, group_by_region, read_histories
 from meshfl.checker.liveness import check_connected_lag, check_recovery, check_unserved_devices
 from meshfl.checker.members import check_member_counts
 from meshfl.checker.replay import NodeReplay
@@ -29,6 +29,10 @@ __all__ = ["Verdict", "verify_entries", "verify_histories"]
 
 # A fork breaks many other rules as a consequence.
 FORK_RULES = ("epoch_fork", "skipped_epoch", "version_fork")
+# A worker process takes about as long to start as to check this much.
+MIN_PARALLEL_BYTES = 32 << 20
+# Each worker holds the evidence of one region.
+MAX_WORKER_COUNT = 16
 
 
 def verify_histories(
@@ -38,13 +42,37 @@ def verify_histories(
     assume_complete: bool = False,
 ) -> Verdict:
     """Check history files, result archives and directories of them. See `verify_entries`."""
-    entries = read_histories(find_files(paths, *HISTORY_PATTERNS))
+    groups = group_by_region(find_files(paths, *HISTORY_PATTERNS))
+    options = faults_end_time, assume_complete
+    byte_count = sum(path.stat().st_size for group in groups for path in group)
+    if len(groups) > 1 and byte_count > MIN_PARALLEL_BYTES:
+        from joblib import Parallel, cpu_count, delayed
+
+        run_tasks = Parallel(min(cpu_count(), len(groups), MAX_WORKER_COUNT))
+        results = run_tasks(delayed(_verify_files)(group, *options) for group in groups)
+    else:
+        results = [_verify_files(group, *options) for group in groups]
+    return join_results(results, *options)
+
+
+def _verify_files(
+    paths: list[Path], faults_end_time: float | None, assume_complete: bool
+) -> dict[Region, Verdict]:
     try:
-        return verify_entries(
-            entries, faults_end_time=faults_end_time, assume_complete=assume_complete
-        )
+        return verify_regions(read_histories(paths), faults_end_time, assume_complete)
     except OverflowError as error:
         raise InputError("a history is corrupt: it has a device index outside uint32") from error
+
+
+def join_results(
+    results: Iterable[dict[Region, Verdict]],
+    faults_end_time: float | None = None,
+    assume_complete: bool = False,
+) -> Verdict:
+    """Join the results of `verify_regions` for different regions."""
+    if verdicts := dict(ChainMap(*results)):
+        return join_regions(verdicts)
+    return Generation(assume_complete).check_promises(faults_end_time)
 
 
 def verify_entries(
@@ -56,16 +84,12 @@ def verify_entries(
     time, and every running device must end at most 3 rounds behind. With `assume_complete`, no
     entry can have been lost, so missing evidence is a violation.
     """
-    verdicts = verify_regions(entries, faults_end_time, assume_complete)
-    return (
-        join_regions(verdicts)
-        if verdicts
-        else Generation(assume_complete).check_promises(faults_end_time)
-    )
+    options = faults_end_time, assume_complete
+    return join_results([verify_regions(entries, *options)], *options)
 
 
 def verify_regions(
-    entries: Iterable[Entry], faults_end_time: float | None, assume_complete: bool
+    entries: Iterable[Entry], faults_end_time: float | None = None, assume_complete: bool = False
 ) -> dict[Region, Verdict]:
     """Each region has its own log, so its histories alone prove its promises."""
     regions: dict[Region, dict[str, Generation]] = defaultdict(dict)

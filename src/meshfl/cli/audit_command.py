@@ -104,7 +104,12 @@ def search_inputs(
     report: AuditReport = reports[0]
     for other in reports[1:]:
         report.add_report(other)
-    uncaptured_devices = set().union(*target_sets).difference(*source_sets)
+    uncaptured_devices = {
+        prefix: set[int]()
+        .union(*(targets.get(prefix, ()) for targets in target_sets))
+        .difference(*(sources.get(prefix, ()) for sources in source_sets))
+        for prefix in set[str]().union(*target_sets)
+    }
     report.missing_captures = list_missing_captures(files, uncaptured_devices)
     report.update_status()
     return report
@@ -112,7 +117,7 @@ def search_inputs(
 
 def search_files(
     fleet_directory: Path, files: list[Path], pages: dict[str, bytes]
-) -> tuple["AuditReport", set[int], set[int]]:
+) -> tuple["AuditReport", dict[str, set[int]], dict[str, set[int]]]:
     """Return the `report`, `sources` and `targets` of an Auditor.
 
     `pages` holds further content to search, by its location.

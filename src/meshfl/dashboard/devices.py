@@ -8,7 +8,7 @@ from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
 from meshfl.client.schema import FleetInfo, NodeSummary, Serving
-from meshfl.client.status import count_voters
+from meshfl.client.status import RegionStatus, count_voters
 from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 
 # The browser receives indexes into this tuple.
@@ -127,18 +127,23 @@ class DeviceTable:
         self.mean_sent_bytes = float(sent_bytes.mean()) if len(sent_bytes) else 0.0
 
     def mark_removed_rows(
-        self, summaries: Sequence[NodeSummary], fleet: FleetInfo | None, revoked_ids: Iterable[str]
+        self,
+        summaries: Sequence[NodeSummary],
+        regions: Sequence[RegionStatus],
+        revoked_ids: Iterable[str],
     ) -> None:
         """Call it after `update_rows`. A device that a node lists is never removed."""
         states, is_outside = self._table["state"], self._table["is_outside_roster"]
         is_unlisted = states <= STATES.index("unreachable")
-        if fleet and fleet.roster_size:
-            voter_count = sum(count_voters(s) for s in summaries if s.epoch == fleet.epoch)
-            if voter_count == fleet.roster_size:
+        if all(region.roster_size for region in regions):
+            roster_size = sum(region.roster_size or 0 for region in regions)
+            epochs = {region.region: region.epoch for region in regions}
+            voter_count = sum(count_voters(s) for s in summaries if s.epoch == epochs.get(s.region))
+            if voter_count == roster_size:
                 is_outside[:] = True
-            elif fleet.roster_size > self._roster_size:
+            elif roster_size > self._roster_size:
                 is_outside[:] = False
-            self._roster_size = fleet.roster_size
+            self._roster_size = roster_size
         is_outside &= is_unlisted
         is_removed = is_outside.copy()
         is_removed[[self.rows[name] for name in revoked_ids if name in self.rows]] = True

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from meshfl.admin.registry import read_registry
+from meshfl.admin.registry import list_region_names, read_device_ids
 from meshfl.client.fleet import FleetClient
 from meshfl.errors import InputError
 from meshfl.node.config import NODE_LIST_FILE
@@ -43,6 +43,7 @@ class Inventory:
             self.problem = f"the list of nodes may be outdated: {error}"
         # Without access to operator/, only the nodes' responses reveal a revocation.
         with suppress(InputError, OSError):
-            current_ids = set(filter(None, read_registry(self._state_directory).device_ids))
+            names = list_region_names(directory := self._state_directory)
+            current_ids = {key for name in names for key in read_device_ids(directory, name) if key}
             self._known_ids |= current_ids
             self.revoked_ids = self._known_ids - current_ids

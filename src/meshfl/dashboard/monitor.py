@@ -4,6 +4,7 @@ import asyncio
 import math
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import Callable
 
 from msgspec import Struct
@@ -18,6 +19,7 @@ from meshfl.dashboard.clusters import ClusterDetails, ClusterTracker
 from meshfl.dashboard.devices import STATES, DeviceTable, DeviceView, has_current_device
 from meshfl.dashboard.inventory import Inventory
 from meshfl.errors import InputError
+from meshfl.protocol.regions import Region
 
 MIN_POLL_INTERVAL_SECONDS = 2.0
 # Lengthens the poll interval on large fleets, which bounds the load on their nodes.
@@ -63,8 +65,9 @@ class FleetMonitor:
         self._inventory = inventory
         self._table_id = secrets.token_hex(8)
         self._fleet: FleetInfo | None = None
-        self._clusters = ClusterTracker()
-        self._accuracy = AccuracyTracker()
+        # By region.
+        self._clusters: dict[str | None, ClusterTracker] = defaultdict(ClusterTracker)
+        self._accuracy: dict[str | None, AccuracyTracker] = defaultdict(AccuracyTracker)
         # The nodes that responded to the last poll, by their own names.
         self._nodes: dict[str, NodeClient] = {}
         self._snapshot: Snapshot | None = None
@@ -122,16 +125,19 @@ class FleetMonitor:
         devices.update_rows(
             summaries, status.fleet, now, "unreachable" if has_outage else "unknown"
         )
-        devices.mark_removed_rows(summaries, status.fleet, self._inventory.revoked_ids)
-        devices.are_heads_current = not status.health_outdated and has_current_device(summaries)
+        devices.mark_removed_rows(summaries, status.regions, self._inventory.revoked_ids)
+        current_regions = {s.region for s in summaries if has_current_device([s])}
+        devices.are_heads_current = not status.health_outdated and all(
+            region.region in current_regions for region in status.regions
+        )
         self._fleet = status.fleet or self._fleet
         self._snapshot = Snapshot(
             status=status,
             alarms=list(filter(None, [*list_alarms(status), self._inventory.problem])),
             notices=list_notices(self._fleet) if self._fleet else [],
             fleet=self._fleet,
-            details=self._clusters.details,
-            errors=self._accuracy.errors,
+            details={k: v for t in self._clusters.values() for k, v in t.details.items()},
+            errors={k: v for t in self._accuracy.values() for k, v in t.errors.items()},
             busiest_devices=devices.list_busiest(BUSIEST_DEVICE_COUNT),
             mean_sent_bytes=devices.mean_sent_bytes,
             traffic_period_seconds=devices.traffic_period_seconds,
@@ -150,14 +156,21 @@ class FleetMonitor:
         if status.fleet is None:
             self._nodes = {}
             return status, []
+        fleet_ids = {region.fleet_id for region in status.regions}
         current = {
             node: summary
             for node, summary in summaries.items()
-            if isinstance(summary, NodeSummary) and summary.fleet_id == status.fleet.fleet_id
+            if isinstance(summary, NodeSummary) and summary.fleet_id in fleet_ids
         }
         # A cluster whose members are all revoked stays in the epochs until the next partition.
         fleet = replace(status.fleet, clusters=[c for c in status.fleet.clusters if c.member_count])
-        self._clusters.update_details(fleet, {**current})
-        self._accuracy.update_errors(fleet, current)
+        for region in status.regions:
+            own = {node: s for node, s in current.items() if s.fleet_id == region.fleet_id}
+            if own and region.epoch is not None:
+                prefix = Region(region.region or "").cluster_prefix
+                clusters = [c for c in fleet.clusters if c.cluster_id.startswith(prefix)]
+                part = replace(fleet, epoch=region.epoch, clusters=clusters, health=region.health)
+                self._clusters[region.region].update_details(part, {**own})
+                self._accuracy[region.region].update_errors(part, own)
         self._nodes = {summary.name: node for node, summary in current.items()}
         return replace(status, fleet=fleet), list(current.values())

@@ -9,8 +9,8 @@ from operator import attrgetter
 from pathlib import Path
 
 from meshfl.admin.settings import read_run_config, read_run_end_time
-from meshfl.checker.files import HISTORY_PATTERNS, find_files, read_histories
-from meshfl.checker.verify import Verdict, verify_entries
+from meshfl.checker.files import HISTORY_PATTERNS, find_files, group_by_region, read_histories
+from meshfl.checker.verify import Verdict, join_results, verify_regions
 from meshfl.client.results import is_results_archive, read_results
 from meshfl.errors import InputError
 from meshfl.launcher.stored_models import StoredModels
@@ -42,7 +42,8 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
     files = find_files(paths, *HISTORY_PATTERNS, CONFIG_FILE)
     history_paths = [path for path in files if path.name != CONFIG_FILE]
     histories: dict[str, list[Entry]] = {}
-    verdict = verify_entries(_read_histories(history_paths, histories))
+    groups = group_by_region(history_paths)
+    verdict = join_results(verify_regions(_read_histories(group, histories)) for group in groups)
     if not histories:
         raise InputError(
             "found no history: pass a state directory of `meshfl up`, files of "
@@ -120,8 +121,11 @@ def _provision_devices(fleet: Fleet, observer: RunObserver, histories: list[list
 
 def _read_histories(paths: Iterable[Path], histories: dict[str, list[Entry]]) -> Iterator[Entry]:
     """Yield all entries, and add those that an observer needs to `histories`, by node."""
+    # One int object per index, instead of one per occurrence, saves four fifths of the memory.
+    get_shared = dict[int, int]().setdefault
     for entry in read_histories(paths):
         if not isinstance(entry.event, Vote | Persist):
+            entry.devices[:] = map(get_shared, entry.devices, entry.devices)
             histories.setdefault(entry.node, []).append(entry)
         yield entry
 

@@ -363,7 +363,7 @@ class Node:
     ) -> Host:
         config = self.config
         capture = options.capture_directory and CaptureWriter(
-            options.capture_directory, config.name
+            options.capture_directory, self.region.cluster_prefix + config.name
         )
         history = options.history_path and HistoryFile(
             options.history_path, config.name, capture.path.name if capture else ""

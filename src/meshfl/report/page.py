@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any
 
 import jinja2
@@ -13,6 +14,7 @@ from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.report import charts
 from meshfl.report.evaluation import evaluate_models
+from meshfl.report.progress import MAX_LISTED_CLUSTERS
 from meshfl.report.regional_observer import Observer
 from meshfl.report.served import (
     ModelReader,
@@ -57,7 +59,8 @@ def render_page(
         clusters = get_row_clusters(observer)
         images["map"] = charts.draw_map(fleet.positions[rows], [clusters[i] for i in rows], colors)
     if observer.versions:
-        images["timeline"] = charts.draw_timeline(observer, colors)
+        first_colors = dict(islice(colors.items(), MAX_LISTED_CLUSTERS))
+        images["timeline"] = charts.draw_timeline(observer, first_colors)
     curve = compute_error_curve(observer, fleet, settings, read_model)
     if curve is not None:
         images["errors"] = charts.draw_errors(curve.errors_by_round, curve.final)

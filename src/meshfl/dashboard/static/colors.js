@@ -41,9 +41,22 @@ function assignPaletteIndexes(clusterIds) {
   }
 }
 
+// By snapshot: the label of each current cluster's color. With several regions, that is its group.
+const colorLabels = new WeakMap();
+
+function getColorLabels(snapshot) {
+  if (!colorLabels.has(snapshot)) {
+    const getLabel = (cluster) => (snapshot.status.regions.length > 1 && cluster.group_id) || cluster.cluster_id;
+    const labels = new Map((snapshot.fleet?.clusters ?? []).map((cluster) => [cluster.cluster_id, getLabel(cluster)]));
+    assignPaletteIndexes([...new Set(labels.values())]);
+    colorLabels.set(snapshot, labels);
+  }
+  return colorLabels.get(snapshot);
+}
+
 export function getClusterColor(snapshot, clusterId) {
-  assignPaletteIndexes((snapshot.fleet?.clusters ?? []).map((cluster) => cluster.cluster_id));
-  return CLUSTER_COLORS[paletteIndexes.get(clusterId)] ?? NO_CLUSTER_COLOR;
+  const label = getColorLabels(snapshot).get(clusterId);
+  return CLUSTER_COLORS[paletteIndexes.get(label)] ?? NO_CLUSTER_COLOR;
 }
 
 const describeState = (state) => ({
@@ -56,14 +69,15 @@ const describeState = (state) => ({
 // `layer` wins, so that a paused device or an overloaded bridge is not hidden by its neighbors.
 const COLOR_MODES = {
   cluster(snapshot, { clusters, states }) {
-    const current = (snapshot.fleet?.clusters ?? []).map((cluster) => cluster.cluster_id);
+    const labels = getColorLabels(snapshot);
+    const current = [...new Set(labels.values())];
     const legend = [
-      ...current.map((id) => ({ label: id, color: getClusterColor(snapshot, id) })),
+      ...current.map((label) => ({ label, color: CLUSTER_COLORS[paletteIndexes.get(label)] })),
       { label: "no current cluster", color: NO_CLUSTER_COLOR },
       ...MARKED_STATES.map(describeState),
     ];
     const byCluster = snapshot.cluster_ids.map((id) =>
-      current.includes(id) ? current.indexOf(id) : undefined,
+      labels.has(id) ? current.indexOf(labels.get(id)) : undefined,
     );
     const byState = snapshot.states.map((state) =>
       MARKED_STATES.includes(state) ? current.length + 1 + MARKED_STATES.indexOf(state) : undefined,

@@ -101,11 +101,13 @@ function createChain(chain) {
 }
 
 function renderOverview({ fleet, status }) {
-  const { nodes, state_counts } = status;
+  const { nodes, regions, state_counts } = status;
   const formatState = (state) => (status.fleet ? formatCount(state_counts[state] ?? 0) : "unknown");
+  const reachedCount = regions.filter((region) => !region.error).length;
   const figures = {
-    Fleet: fleet?.fleet_id,
-    Epoch: fleet?.epoch,
+    ...(regions.length > 1
+      ? { "Regions reached": `${reachedCount} of ${regions.length}` }
+      : { Fleet: fleet?.fleet_id, Epoch: fleet?.epoch }),
     Clusters: fleet?.clusters.length,
     "Nodes available": `${nodes.filter((node) => !node.error).length} of ${nodes.length}`,
     Voters: fleet && formatCount(fleet.roster_size),
@@ -211,10 +213,26 @@ function renderNodes({ nodes }) {
   renderTable("nodes", ["Node", "Epoch", "Devices", "Problem"], rows, "");
 }
 
-function renderHealth({ fleet, health_outdated }) {
+function describeRegion({ error, health, health_outdated }) {
+  if (error) return markProblem(`unreachable: ${error}`, true);
+  if (!health || health_outdated) return "unknown";
+  const counts = Object.entries({ ...health.state_counts, absent: health.absent_count });
+  return createStateCounts(Object.fromEntries(counts.filter(([, count]) => count)));
+}
+
+function renderRegions({ regions }) {
+  document.getElementById("region-section").hidden = regions.length < 2;
+  const rows = [...regions]
+    .sort((first, second) => !first.error - !second.error)
+    .map((row) => [row.region, row.epoch, row.roster_size && formatCount(row.roster_size), describeRegion(row)]);
+  renderTable("regions", ["Region", "Epoch", "Voters", "Health"], regions.length < 2 ? [] : rows, "");
+}
+
+function renderHealth({ fleet, health_outdated, regions }) {
   for (const id of ["health-age", "worst-devices", "relays"]) setContent(id);
   if (!fleet) return setContent("health", NO_NODE_TEXT);
   const { health } = fleet;
+  if (regions.some((region) => region.error)) return setContent("health", "Unknown: a region is unreachable.");
   if (!health) return setContent("health", "The next round will gather the fleet's health.");
   const age = formatCount(Math.round(health.age_seconds));
   if (health_outdated) {
@@ -253,6 +271,7 @@ export function renderPanels(snapshot) {
   renderWaiting(snapshot.status);
   renderBridges(snapshot);
   renderCertificates(snapshot);
+  renderRegions(snapshot.status);
   renderNodes(snapshot.status);
 }
 
@@ -280,8 +299,9 @@ function describeServing(device) {
 }
 
 export function describeMissingDevice(snapshot) {
-  const { fleet, nodes, state_counts } = snapshot?.status ?? {};
-  if (fleet?.epoch >= 0 && sumValues(state_counts) >= fleet.roster_size && !nodes.some((node) => node.error)) {
+  const { fleet, nodes, regions, state_counts } = snapshot?.status ?? {};
+  const hasAllVoters = fleet?.epoch >= 0 && sumValues(state_counts) >= fleet.roster_size;
+  if (hasAllVoters && ![...nodes, ...regions].some((entry) => entry.error)) {
     return "No device has this ID.";
   }
   return "Unknown: no node that responds hosts this ID. It may be on another node.";
