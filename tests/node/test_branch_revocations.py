@@ -62,7 +62,7 @@ def build_replacement(serial):
 def test_a_discarded_revocation_spares_the_identities_that_the_kept_branch_created():
     discarded = build_enrollment("a", 20), RevocationBatch(0, [2, 9], ["node-2", "node-9"], 30)
     log = build_log(discarded, (build_enrollment("b", 10), RESOLUTION))
-    assert (log.term, log.revoked_devices) == (1, {2})
+    assert (log.term, set(log.revoked_devices)) == (1, {2})
     assert log.is_key_revoked("node-2", 3) and log.is_key_revoked("node-9", 20)
     assert not log.is_key_revoked("node-9", 10)
 
@@ -82,7 +82,7 @@ def test_a_revocation_outlasts_a_second_conflict_at_an_earlier_change():
     common = DeviceReset(0, 1)
     chains = (common, RevocationBatch(0, [2], [], 0)), (common, RESOLUTION)
     log = build_log(*chains, [replace(RESOLUTION, term=2)])
-    assert (log.change_count, log.revoked_devices) == (1, {2})
+    assert (log.change_count, set(log.revoked_devices)) == (1, {2})
 
 
 def test_an_unsigned_revocation_is_refused():
@@ -117,7 +117,7 @@ def test_revocations_reach_every_branch_over_lossy_links(order, is_resolved):
             for signed_change in exchanges[target].receive_message(source, message):
                 exchanges[target].chain.add_change(signed_change)
     assert not sent
-    assert all(exchange.chain.revoked_devices == {1, 2, *indexes} for exchange in exchanges)
+    assert all(set(exchange.chain.revoked_devices) == {1, 2, *indexes} for exchange in exchanges)
 
 
 def test_a_lagging_chain_never_revokes_the_key_of_the_kept_replacement():

@@ -15,7 +15,7 @@ from meshfl.node.addresses import allocate_ports, parse_address
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
 from meshfl.node.credentials import Credentials
-from meshfl.node.storage.change_store import read_provisioned_changes
+from meshfl.node.storage.change_store import add_provisioned_enrollments, read_provisioned_changes
 from meshfl.node.transport import change_exchange, dtls_carrier, field, tls_carrier
 from meshfl.node.transport.carrier import MAX_ACCEPTED_HANDSHAKE_COUNT
 from meshfl.node.transport.dtls_carrier import HEADER, DatagramKind, DtlsSession
@@ -51,14 +51,17 @@ class Endpoint:
         )
         self.name, self.address = self.config.name, tuple(parse_address(self.config.mesh_listen))
         self.credentials = Credentials(directory)
-        self.changes = ChangeLog(self.credentials.verify_signature)
+        devices = self.credentials.certificate.devices
+        self.changes = ChangeLog(self.credentials.verify_signature, self.name, None, devices)
         provisioning = read_provisioning(config_path)
         for signed_change in (*map(bytes, read_provisioned_changes(config_path)), *stored_changes):
             self.changes.add_change(signed_change)
+        add_provisioned_enrollments(self.changes, config_path)
         self.peers, self.frames, self.wire_bytes = {}, [], 0
         self.transport = create_transport(
             self.config, provisioning, self.credentials, self.changes, self
         )
+        self.changes.enrollments.on_named_body = self.transport.apply_access_rules
         self.transport.apply_access_rules()
         self.socket = open_mesh_listener(self.config)
         self.task = asyncio.create_task(self.transport.run(self.socket))
@@ -375,7 +378,9 @@ def test_changes_spread_over_lossy_sessions_and_reach_a_node_that_was_down(fleet
         third = Endpoint(fleet, 2)
         await third.deliver_frame(second, b"frame")
         await await_condition(lambda: third.changes.signed_changes == changes)
-        assert 5 in third.peers["node-5"] and len(relay.datagrams) < 100
+        # Only the body that exceeds a datagram is part of the chain.
+        assert third.peers.keys() & {"node-3", "node-4", "node-5"} == {"node-4"}
+        assert 4 in third.peers["node-4"] and len(relay.datagrams) < 100
 
     uvloop.run(run_scenario())
 

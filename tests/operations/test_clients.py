@@ -162,8 +162,9 @@ def test_responses_match_the_openapi_document(running_fleet, document):
             schema = schema | {"components": document["components"]}
             jsonschema.validate(json.loads(content), schema)
 
+    bodies = {"/v1/changes/search": {"token": 1, "query": ""}}
     for template in document["paths"]:
-        check_response(template, 200)
+        check_response(template, 200, body=bodies.get(template, ()))
         if "{" in template:
             check_response(template, 404, id="unknown", model_hash="0" * 64, version=0)
     check_response("/v1/summary", 200, query="?devices=true")

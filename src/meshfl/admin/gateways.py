@@ -1,8 +1,9 @@
 """The running nodes through which the operator reads and publishes signed changes."""
 
+import math
 import time
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -11,17 +12,24 @@ from http import HTTPStatus
 from itertools import accumulate
 
 from msgspec import json
+from pyroaring import BitMap
 
 from meshfl.admin.registry import OperatorState
+from meshfl.client.enrollments import MAX_QUERY_BYTES, EnrollmentSearch, poll_search
 from meshfl.client.node import CHANGES_PATH, NodeClient, NodeError
 from meshfl.client.schema import CHANGE_PAGE_BYTES, ChangePage
 from meshfl.node import config as files
 from meshfl.node.credentials import hash_certificate
+from meshfl.protocol.index_gaps import encode_set
 
 GATEWAY_COUNT = 16
 # A revocation needs no quorum, so its command does not wait for a slow or impossible epoch.
 COMMIT_TIMEOUT_SECONDS = 3.0
 POLL_SECONDS = 0.1
+# A search ends after this time without a result, plus the next for each hop. A mesh of n nodes is
+# about sqrt(n) hops across.
+MIN_SEARCH_TIMEOUT_SECONDS = 5.0
+SEARCH_SECONDS_PER_HOP = 1.0
 
 
 @dataclass(frozen=True)
@@ -62,6 +70,34 @@ class Gateway:
                     raise
             if (start := stop) >= len(changes):
                 return
+
+
+def search_bodies(gateways: Sequence[Gateway], node_count: int, missing: BitMap) -> Iterator[bytes]:
+    """Yield signed bodies from the mesh, while the caller removes their indexes from `missing`.
+
+    A search is repeated for the remaining indexes, until one finds none of them.
+    """
+    timeout_seconds = MIN_SEARCH_TIMEOUT_SECONDS + SEARCH_SECONDS_PER_HOP * math.sqrt(node_count)
+    abandoned = BitMap()
+    while queried := missing - abandoned:
+        while len(encode_set(queried)) > MAX_QUERY_BYTES:
+            queried = BitMap(queried[: len(queried) // 2])
+        token, starts = time.time_ns() // 1000, [0] * len(gateways)
+        query, deadline = encode_set(queried), time.monotonic() + timeout_seconds
+        while queried.intersect(missing) and time.monotonic() < deadline:
+            previous_count = sum(starts)
+            for number, gateway in enumerate(gateways):
+                with suppress(NodeError):
+                    search = EnrollmentSearch(token, query, starts[number])
+                    page = poll_search(gateway.client, search)
+                    starts[number] += len(page)
+                    yield from page
+            if sum(starts) > previous_count:
+                deadline = time.monotonic() + timeout_seconds
+            else:
+                time.sleep(POLL_SECONDS)
+        if queried <= missing:
+            abandoned |= queried
 
 
 class RevocationStatus(Enum):

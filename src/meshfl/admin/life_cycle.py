@@ -4,7 +4,7 @@ Each function saves its signed changes in the registry. meshfl.admin.publishing 
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, partial
 from itertools import count
 from pathlib import Path
@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from meshfl.admin.enrollment_bodies import list_placeholder_devices, list_single_changes
 from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph, find_separated_devices
 from meshfl.admin.node_directories import write_node_directories
 from meshfl.admin.node_records import (
@@ -45,15 +46,19 @@ from meshfl.node.changes import (
     Enrollment,
     LinkChange,
     NodeContact,
-    RevocationBatch,
     build_enrollment_batch,
+    build_revocation_set,
     list_chain_hashes,
-    open_change,
     sign_change,
-    skip_verification,
-    split_change,
 )
 from meshfl.node.config import NodeEntry, Provisioning
+from meshfl.node.enrollments import (
+    MAX_BODY_BYTES,
+    EnrollmentBody,
+    build_body,
+    build_enrollment_range,
+    sign_body,
+)
 from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
@@ -110,9 +115,7 @@ class FleetIndex:
         specs: list[DeviceSpec] = []
         for record in self._registry.nodes:
             specs += msgpack.decode(record.initial_specs, type=list[DeviceSpec])
-        for signed_change in self._registry.changes:
-            changes = split_change(open_change(signed_change, skip_verification), None)
-            specs += (change.spec for change in changes if isinstance(change, Enrollment))
+        specs += (c.spec for c in list_single_changes(self._registry) if isinstance(c, Enrollment))
         spellings = defaultdict(set)
         for spec in specs:
             spellings[normalize_identifier(spec.device_id)].add(spec.device_id)
@@ -122,7 +125,7 @@ class FleetIndex:
         record = self.hosts[index]
         number = files.parse_node_number(record.entry.name)
         return NodeContact(
-            number, record.entry.name, record.entry.mesh_address, record.initial_devices
+            number, record.entry.name, record.entry.mesh_address, record.certified_devices
         )
 
     def find_node(self, name: str) -> NodeRecord:
@@ -160,7 +163,15 @@ def enroll_devices(
     build_change = partial(build_enrollment_batch, specs=specs, get_contact=fleet.get_contact)
     hosts = {spec.device_id: fleet.hosts[spec.index] for spec in specs}
     rated_records = assign_ratings({d.device_id: d.rating_kw for d in devices}, hosts)
-    _provision_nodes(state, new_records, build_change)
+    issue = partial(_issue_with_keys, state, new_records, build_change)
+    if len(new_records) == len(specs) and all(
+        len(msgpack.encode(body)) <= MAX_BODY_BYTES for body in _build_bodies(fleet, specs)
+    ):
+        for record, spec in zip(new_records, specs, strict=True):
+            record.certified_index = spec.index
+            registry.unpublished_enrollments.append(spec.index)
+        issue = partial(_issue_enrollment_range, state, fleet, specs)
+    _provision_nodes(state, new_records, issue)
     for record in rated_records:
         if record.entry.name in fleet.nodes:
             write_ratings(record)
@@ -224,7 +235,7 @@ def replace_device(
         new_address=new_address,
         devices=encode_indexes([*range(*record.initial_devices), *record.enrolled_devices]),
     )
-    _provision_nodes(state, [record], build_change)
+    _provision_nodes(state, [record], partial(_issue_with_keys, state, [record], build_change))
     state.save_registry()
     return record.entry
 
@@ -241,15 +252,31 @@ def revoke_devices(
     if not force:
         graph = build_mesh_graph(state.registry)
         _check_connectivity(state.registry, graph, graph, indexes)
+    entries = _issue_revocation(state, fleet, indexes)
+    state.save_registry()
+    return entries
+
+
+def revoke_missing_devices(state: OperatorState) -> list[NodeEntry]:
+    """Revoke the nodes that were adopted without their bodies. The caller saves the registry."""
+    indexes = list_placeholder_devices(state.registry)
+    return _issue_revocation(state, FleetIndex(state.registry), indexes) if indexes else []
+
+
+def _issue_revocation(
+    state: OperatorState, fleet: FleetIndex, indexes: Sequence[int]
+) -> list[NodeEntry]:
     entries = {}
     for index in indexes:
         state.registry.device_ids[index] = None
         entry = adjust_device_count(fleet.hosts[index], -1)
         entries[entry.name] = entry
-    names = [entry.name for entry in entries.values() if entry.device_count == 0]
+    nodes = {files.parse_node_number(e.name) for e in entries.values() if e.device_count == 0}
     serial = state.registry.allocate_serial()
-    issue_change(state, lambda number: RevocationBatch(number, indexes, names, serial))
-    state.save_registry()
+    issue_change(
+        state,
+        lambda number: build_revocation_set(number, indexes, fleet.get_contact, nodes, serial),
+    )
     return list(entries.values())
 
 
@@ -480,21 +507,41 @@ def _check_directory_unused(directory: Path) -> None:
         )
 
 
-def _provision_nodes(
+def _issue_with_keys(
     state: OperatorState, records: Sequence[NodeRecord], build_change: Callable[..., Change]
 ) -> None:
-    """Issue a change, and write the directories of its nodes, which join with a blank disk."""
+    nodes = {files.parse_node_number(r.entry.name): describe_new_node(r) for r in records}
+    issue_change(state, partial(build_change, new_nodes=msgpack.encode(nodes) if nodes else b""))
 
-    def issue_with_keys() -> None:
-        new_nodes = {files.parse_node_number(r.entry.name): describe_new_node(r) for r in records}
-        issue_change(state, partial(build_change, new_nodes=msgpack.encode(new_nodes)))
+
+def _build_bodies(fleet: FleetIndex, specs: Sequence[DeviceSpec]) -> Iterator[EnrollmentBody]:
+    for spec in specs:
+        new_node = msgpack.encode(describe_new_node(fleet.hosts[spec.index]))
+        yield build_body(spec, fleet.get_contact, new_node)
+
+
+def _issue_enrollment_range(
+    state: OperatorState, fleet: FleetIndex, specs: Sequence[DeviceSpec]
+) -> None:
+    registry, bodies = state.registry, list(_build_bodies(fleet, specs))
+    first_serial, sequence = fleet.hosts[specs[0].index].serial, len(registry.changes)
+    issue_change(state, lambda number: build_enrollment_range(number, bodies, first_serial))
+    chain_hash, sign_payload = list_chain_hashes(registry.changes)[-1], state.authority.sign_payload
+    for body in bodies:
+        registry.enrollments[body.spec.index] = sign_body(body, sequence, chain_hash, sign_payload)
+
+
+def _provision_nodes(
+    state: OperatorState, records: Sequence[NodeRecord], issue_with_keys: Callable[[], None]
+) -> None:
+    """Issue a change, and write the directories of its nodes, which join with a blank disk."""
 
     def replace_draft() -> None:
         state.registry.changes.pop()
         issue_with_keys()
 
     if not records:
-        issue_change(state, build_change)
+        issue_with_keys()
         return
     for record in records:
         _check_directory_unused(Path(record.entry.config).parent)

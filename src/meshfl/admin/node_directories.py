@@ -10,13 +10,17 @@ from msgspec import msgpack
 
 from meshfl.admin.authority import decode_authority, encode_private_key
 from meshfl.admin.registry import NodeRecord, OperatorState, write_node_directory
+from meshfl.node.changes import skip_verification
 from meshfl.node.config import (
     CHANGES_FILE,
     DATA_DIRECTORY,
+    ENROLLMENTS_FILE,
     EncodedProvisioning,
     ProvisioningHeader,
     build_first_roster,
+    parse_node_number,
 )
+from meshfl.node.enrollments import open_body
 from meshfl.protocol.records import build_epoch
 from meshfl.storage.data_directory import STATE_FILE, Identity, encode_first_state
 from meshfl.storage.files import PRIVATE_DIRECTORY_MODE, create_file, sync_trees
@@ -53,6 +57,7 @@ def write_node_directories(
     sign_keys()
     if state.registry.changes:
         _write_changes(records, msgpack.encode(state.registry.changes))
+        _write_enrollments(records, state.registry.enrollments.values())
     if node_count > NODES_PER_TASK:
         # One call replaces nine of fsync per node, but also waits for other programs' writes.
         os.sync()
@@ -74,6 +79,16 @@ def _write_changes(records: list[NodeRecord], content: bytes) -> None:
         except OSError:
             # This is the first file, or the file system allows no further link.
             create_file(source_path := path, content)
+
+
+def _write_enrollments(records: list[NodeRecord], signed_bodies: Iterable[bytes]) -> None:
+    named: dict[int, list[bytes]] = {parse_node_number(r.entry.name): [] for r in records}
+    for signed_body in signed_bodies:
+        for number in named.keys() & open_body(signed_body, skip_verification).list_nodes():
+            named[number].append(signed_body)
+    for record, bodies in zip(records, named.values(), strict=True):
+        if bodies:
+            create_file(_get_directory(record) / ENROLLMENTS_FILE, msgpack.encode(bodies))
 
 
 def _encode_tasks(

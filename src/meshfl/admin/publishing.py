@@ -6,12 +6,14 @@ A command first adopts the changes that other copies have issued, and only then 
 import shutil
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Literal
 
-from meshfl.admin.gateways import GATEWAY_COUNT, Gateway, find_gateways
+from meshfl.admin.gateways import GATEWAY_COUNT, Gateway, find_gateways, search_bodies
 from meshfl.admin.generations import (
     GENERATIONS_FILE,
     adopt_generation,
@@ -20,15 +22,18 @@ from meshfl.admin.generations import (
     read_generations,
     write_fleet_id,
 )
-from meshfl.admin.life_cycle import repeat_branch_revocations
+from meshfl.admin.life_cycle import repeat_branch_revocations, revoke_missing_devices
 from meshfl.admin.registry import Generation, OperatorState, open_operator_state
 from meshfl.admin.replay import adopt_changes, discard_changes
 from meshfl.admin.resolution import issue_resolution, restore_routes
 from meshfl.admin.settings import write_changed_settings
+from meshfl.client.enrollments import post_bodies
 from meshfl.client.node import NodeError
 from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.node.branch_revocations import decode_branch_revocation, list_branch_revocations
-from meshfl.node.changes import list_chain_hashes, open_change
+from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
+from meshfl.node.enrollment_store import HOLDER_COUNT
+from meshfl.node.enrollments import open_body
 
 KeptSide = Literal["local", "fleet"]
 
@@ -51,6 +56,8 @@ class FleetChange:
     # The content of the registry's file, and the node.toml of each node, before the change.
     saved_registry: bytes = b""
     config_paths: set[str] = field(default_factory=set)
+    # The nodes that were revoked because their enrollments could not be found.
+    missing_nodes: list[str] = field(default_factory=list)
 
 
 def begin_change(state: OperatorState, urls: Sequence[str] = ()) -> FleetChange:
@@ -92,6 +99,8 @@ def synchronize_changes(
     urls: Sequence[str] = (),
     kept_side: KeptSide | None = None,
     region_name: str = "",
+    *,
+    revokes_missing: bool = False,
 ) -> tuple[FleetChange, int]:
     """Run `meshfl device publish`. Return its result and the number of adopted changes."""
     with open_operator_state(state_directory, region_name) as state:
@@ -100,9 +109,12 @@ def synchronize_changes(
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
         former_changes = list(state.registry.changes)
         discarded_directories = _discard_conflict(state, gateways) if kept_side == "fleet" else []
-        adopted_count = catch_up_registry(state, gateways, ignores_conflicts=bool(kept_side))
+        adopted_count = catch_up_registry(
+            state, gateways, ignores_conflicts=bool(kept_side), allows_missing=revokes_missing
+        )
         branches = _list_other_branches(state, gateways, former_changes) if kept_side else []
         if kept_side:
+            _mark_unpublished_bodies(state, gateways)
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
             issue_resolution(state, max(terms) + 1)
             for directory in filter(Path.exists, discarded_directories):
@@ -111,16 +123,23 @@ def synchronize_changes(
             fleets = (gateway.client.get_fleet() for gateway in gateways)
             newest = max(fleets, key=lambda fleet: fleet.epoch)
             write_changed_settings(state_directory, newest.changed_settings)
-        if adopted_count or kept_side:
+        missing_nodes = [entry.name for entry in revoke_missing_devices(state)]
+        if adopted_count or kept_side or missing_nodes:
             state.save_registry()
         repeat_branch_revocations(state)
         for branch in branches:
             restore_routes(state, branch)
-        return FleetChange(state, gateways, _send_changes(state, gateways)), adopted_count
+        return FleetChange(
+            state, gateways, _send_changes(state, gateways), missing_nodes=missing_nodes
+        ), adopted_count
 
 
 def catch_up_registry(
-    state: OperatorState, gateways: Sequence[Gateway], *, ignores_conflicts: bool = False
+    state: OperatorState,
+    gateways: Sequence[Gateway],
+    *,
+    ignores_conflicts: bool = False,
+    allows_missing: bool = False,
 ) -> int:
     """Adopt the gateways' further changes in memory, and return their number."""
     registry = state.registry
@@ -141,7 +160,9 @@ def catch_up_registry(
         if common_count == gateway.head.change_count or gateway.head.term < registry.get_term():
             continue
         if common_count == len(registry.changes):
-            adopt_changes(state, gateway.download_changes(common_count))
+            changes = gateway.download_changes(common_count)
+            find_bodies = partial(search_bodies, gateways, len(registry.nodes))
+            adopt_changes(state, changes, find_bodies, allows_missing=allows_missing)
             chain_hashes = list_chain_hashes(registry.changes)
         elif ignores_conflicts:
             branch = gateway.download_changes(common_count)
@@ -179,6 +200,17 @@ def _discard_conflict(state: OperatorState, gateways: list[Gateway]) -> list[Pat
             gateways.insert(0, gateways.pop(gateways.index(gateway)))
             return discard_changes(state, common_count)
     raise InputError("no reached node contradicts this copy; pass one that does with --url URL")
+
+
+def _mark_unpublished_bodies(state: OperatorState, gateways: Sequence[Gateway]) -> None:
+    """Nodes delete the bodies of a branch that they have discarded."""
+    registry, chain_hashes = state.registry, list_chain_hashes(state.registry.changes)
+    common_count = min(gateway.count_common_changes(chain_hashes) for gateway in gateways)
+    registry.unpublished_enrollments += (
+        index
+        for index, signed_body in registry.enrollments.items()
+        if open_body(signed_body, skip_verification).sequence >= common_count
+    )
 
 
 def _list_other_branches(
@@ -257,4 +289,22 @@ def _send_changes(state: OperatorState, gateways: Sequence[Gateway]) -> list[str
         raise ChangeConflictError(f"{gateways[0].client.url} refused the changes")
     with ThreadPoolExecutor(GATEWAY_COUNT) as executor:
         errors += executor.map(upload_changes, gateways[1:])
-    return [g.client.url for g, error in zip(gateways, errors, strict=True) if error is None]
+    informed = [gateway for gateway, error in zip(gateways, errors, strict=True) if error is None]
+    return [gateway.client.url for gateway in informed] if _send_bodies(state, informed) else []
+
+
+def _send_bodies(state: OperatorState, gateways: Sequence[Gateway]) -> bool:
+    """Post the unpublished bodies to a few gateways. Return whether any has stored them all."""
+    registry, stored_count = state.registry, 0
+    indexes = sorted(registry.enrollments.keys() & registry.unpublished_enrollments)
+    if not indexes:
+        return True
+    for gateway in gateways:
+        if stored_count < HOLDER_COUNT:
+            with suppress(NodeError):
+                post_bodies(gateway.client, [registry.enrollments[index] for index in indexes])
+                stored_count += 1
+    if stored_count:
+        registry.unpublished_enrollments = []
+        state.save_registry()
+    return stored_count > 0

@@ -39,7 +39,7 @@ from meshfl.admin.generations import (
     write_fleet_id,
     write_generations,
 )
-from meshfl.admin.life_cycle import list_nodes_with_revoked_keys
+from meshfl.admin.life_cycle import list_nodes_with_revoked_keys, revoke_missing_devices
 from meshfl.admin.recovered_models import format_cluster_prefix, list_taken_rollbacks, select_source
 from meshfl.admin.recovered_policy import list_rollback_versions, recover_policy
 from meshfl.admin.registry import Generation, OperatorState, SourceEpoch, open_operator_state
@@ -108,6 +108,7 @@ def recover_fleet(
     source_versions: Mapping[str, int] = {},
     region_name: str = "",
     dry_run: bool = False,
+    revokes_missing: bool = False,
     report_progress: Callable[[str], None] = lambda message: None,
 ) -> RecoveryResult:
     """Start a new generation of one region. `data_directories` names the nodes that will run it.
@@ -126,7 +127,8 @@ def recover_fleet(
             for survivor in read_survivors(operator, fleet_ids, data_directories, locks):
                 report_progress(f"Read {survivor.node}")
                 survivors.append(survivor)
-            adopt_surviving_changes(operator, survivors)
+            adopt_surviving_changes(operator, survivors, allows_missing=revokes_missing)
+        revoke_missing_devices(operator)
         names = [entry.name for entry in operator.entries]
         configs = read_configs(operator, set(names))
         revoked = BitMap(operator.registry.build_change_log().revoked_devices)

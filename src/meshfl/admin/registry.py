@@ -31,9 +31,10 @@ from meshfl.node.agreed_settings import (
 )
 from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.change_log import ChangeLog
-from meshfl.node.changes import open_change, skip_verification
+from meshfl.node.changes import get_term, open_change, skip_verification
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
 from meshfl.node.credentials import KEY_SERIAL_BITS
+from meshfl.node.enrollments import open_body
 from meshfl.protocol.lineage import Lineage
 from meshfl.protocol.records import Version
 from meshfl.protocol.regions import ONLY_REGION, Region
@@ -72,6 +73,13 @@ class NodeRecord(Struct, kw_only=True):
     ratings_kw: dict[str, float] = {}
     # Those of `init`, as in EncodedProvisioning.
     initial_border_links: Raw = Raw(msgpack.encode([]))
+    # The index that the certificates of a node from an EnrollmentRange grant.
+    certified_index: int | None = None
+
+    @property
+    def certified_devices(self) -> tuple[int, int]:
+        index = self.certified_index
+        return self.initial_devices if index is None else (index, index + 1)
 
     def save_predecessor(self) -> None:
         self.predecessors.append((self.config, self.entry, self.public_key))
@@ -110,6 +118,9 @@ class Registry(Struct, kw_only=True):
     generations: list[Generation] = []
     # By key.
     branch_revocations: dict[int, BranchRevocation] = {}
+    # By device index, the signed bodies of each EnrollmentRange; and those that no node has stored.
+    enrollments: dict[int, bytes] = {}
+    unpublished_enrollments: list[int] = []
     region: Region = ONLY_REGION
     # The nodes that `init` created in all regions; 0 for the only region.
     fleet_node_count: int = 0
@@ -165,7 +176,7 @@ class Registry(Struct, kw_only=True):
 
     def get_initial_devices(self, node_names: Iterable[str]) -> dict[str, tuple[int, int]]:
         return {
-            name: self.get_node(files.parse_node_number(name)).initial_devices
+            name: self.get_node(files.parse_node_number(name)).certified_devices
             for name in node_names
         }
 
@@ -178,7 +189,7 @@ class Registry(Struct, kw_only=True):
         }
 
     def get_term(self) -> int:
-        return open_change(self.changes[-1], skip_verification).term if self.changes else 0
+        return get_term(self.changes)
 
     def build_change_log(self) -> ChangeLog:
         change_log = ChangeLog(skip_verification)
@@ -186,6 +197,9 @@ class Registry(Struct, kw_only=True):
             change_log.add_change(signed_change)
         for revocation in self.branch_revocations.values():
             change_log.add_branch_revocation(revocation)
+        for signed_body in self.enrollments.values():
+            change_log.add_enrollment(open_body(signed_body, skip_verification))
+        change_log.provisioned_devices = {r.entry.name: r.certified_devices for r in self.nodes}
         return change_log
 
 
@@ -264,7 +278,7 @@ def issue_certificate(
         record.config.name,
         record.public_key,
         serial=renewal_serial << KEY_SERIAL_BITS | record.serial,
-        devices=range(*record.initial_devices),
+        devices=range(*record.certified_devices),
         host=parse_address(record.entry.mesh_address).host,
         validity_days=validity_days,
     )

@@ -6,6 +6,14 @@ from pathlib import Path
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from meshfl.admin.enrollment_bodies import (
+    BodyFinder,
+    MissingEnrollmentError,
+    collect_bodies,
+    list_bodies,
+    list_single_changes,
+    split_with_bodies,
+)
 from meshfl.admin.node_records import (
     NewNode,
     add_node,
@@ -25,40 +33,52 @@ from meshfl.node.changes import (
     CertificateRevocation,
     DeviceRevocation,
     Enrollment,
+    EnrollmentRange,
     PolicyChange,
     SingleChange,
     open_change,
-    skip_verification,
-    split_change,
 )
 from meshfl.node.config import parse_node_number
 from meshfl.protocol.settings import DeviceSpec
 
 
-def adopt_changes(state: OperatorState, signed_changes: Sequence[bytes]) -> None:
-    """Verify and apply the changes that follow those of `state`. The caller saves the registry."""
+def adopt_changes(
+    state: OperatorState,
+    signed_changes: Sequence[bytes],
+    find_bodies: BodyFinder,
+    *,
+    allows_missing: bool = False,
+) -> None:
+    """Verify and apply the changes that follow those of `state`. The caller saves the registry.
+
+    With `allows_missing`, the caller must revoke the devices whose bodies were not found.
+    """
     registry, hosts = state.registry, state.registry.map_device_hosts()
     change_log = registry.build_change_log()
-    for signed_change in signed_changes:
-        change = open_change(signed_change, state.authority.verify_signature)
-        if change.sequence != len(registry.changes) or not change_log.add_change(signed_change):
+    changes = [open_change(signed, state.authority.verify_signature) for signed in signed_changes]
+    for change, signed_change in zip(changes, signed_changes, strict=True):
+        if change.sequence != change_log.change_count or not change_log.add_change(signed_change):
             raise ProtocolError(f"signed change {change.sequence} does not follow its predecessor")
+    if (names := collect_bodies(state, change_log, changes, find_bodies)) and not allows_missing:
+        raise MissingEnrollmentError(names)
+    for change, signed_change in zip(changes, signed_changes, strict=True):
         registry.changes.append(signed_change)
         encoded = getattr(change, "new_nodes", b"")
         new_nodes = msgpack.decode(encoded, type=dict[int, NewNode]) if encoded else {}
-        for single_change in split_change(change, None):
+        bodies = list(list_bodies(registry, change)) if isinstance(change, EnrollmentRange) else []
+        new_nodes |= {body.node: msgpack.decode(body.new_node, type=NewNode) for body in bodies}
+        for single_change in split_with_bodies(registry, change):
             _apply_change(state, single_change, new_nodes, hosts)
+        for body in bodies:
+            hosts[body.spec.index].certified_index = body.spec.index
+        registry.last_serial = max(registry.last_serial, getattr(change, "minimum_serial", 0))
 
 
 def discard_changes(state: OperatorState, kept_count: int) -> list[Path]:
     """Undo all but the first `kept_count` changes. Return the node directories that they wrote."""
     registry, hosts = state.registry, state.registry.map_device_hosts()
     config_paths = {record.entry.config for record in registry.nodes}
-    changes = [
-        single_change
-        for signed_change in registry.changes
-        for single_change in split_change(open_change(signed_change, skip_verification), None)
-    ]
+    changes = list(list_single_changes(registry))
     specs = [change.spec for change in changes if isinstance(change, Enrollment)]
     for record in registry.nodes:
         specs += msgpack.decode(record.initial_specs, type=list[DeviceSpec])
@@ -67,6 +87,7 @@ def discard_changes(state: OperatorState, kept_count: int) -> list[Path]:
         match changes.pop():
             case Enrollment(spec=spec):
                 registry.device_ids.pop()
+                registry.enrollments.pop(spec.index, None)
                 hosts[spec.index].enrolled_devices.pop()
                 adjust_device_count(hosts[spec.index], -1)
             case DeviceRevocation(index=index):
@@ -114,7 +135,6 @@ def _apply_change(
         case PolicyChange():
             registry.last_serial = max(registry.last_serial, change.incarnation)
         case CertificateRevocation():
-            registry.last_serial = max(registry.last_serial, change.minimum_serial)
             if change.has_successor:
                 number = parse_node_number(change.node)
                 record = registry.get_node(number)

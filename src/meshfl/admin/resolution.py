@@ -8,6 +8,7 @@ from meshfl.admin.registry import OperatorState
 from meshfl.node.changes import (
     DeviceRevocation,
     Enrollment,
+    EnrollmentRange,
     LinkChange,
     PolicyChange,
     open_change,
@@ -36,14 +37,12 @@ def restore_routes(state: OperatorState, discarded_branch: tuple[bytes, ...]) ->
 
     The revocation is final, and was checked against a mesh with those links.
     """
-    changes = [
-        change
-        for signed in discarded_branch
-        for change in split_change(open_change(signed, state.authority.verify_signature), None)
-    ]
+    opened = [open_change(signed, state.authority.verify_signature) for signed in discarded_branch]
+    changes = [change for whole in opened for change in split_change(whole, None)]
     if not any(isinstance(change, DeviceRevocation) for change in changes):
         return
     enrolled = {change.spec.index for change in changes if isinstance(change, Enrollment)}
+    enrolled.update(*(change.indexes for change in opened if isinstance(change, EnrollmentRange)))
     links = {c.devices: c.is_added for c in changes if isinstance(c, LinkChange)}
     components = build_mesh_graph(state.registry).label_components()
     for (first, second), is_added in links.items():

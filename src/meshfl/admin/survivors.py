@@ -16,13 +16,14 @@ from meshfl.archive import layout
 from meshfl.archive.chain_index import build_final_round_rows, read_final_rounds
 from meshfl.errors import InputError, StorageError
 from meshfl.node.branch_revocations import list_discarded_revocations
-from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
+from meshfl.node.changes import get_term, list_chain_hashes
 from meshfl.node.config import DATA_DIRECTORY
 from meshfl.node.storage.change_store import (
     build_replacement_batch,
     build_revocation_rows,
     read_branch_revocations,
     read_stored_changes,
+    read_stored_enrollments,
 )
 from meshfl.node.storage.export import open_snapshot
 from meshfl.protocol.records import NO_EPOCH, Epoch
@@ -199,26 +200,34 @@ def find_saved_model(survivors: Sequence[Survivor], cluster_id: str, version: in
     return None
 
 
-def adopt_surviving_changes(operator: OperatorState, survivors: Sequence[Survivor]) -> None:
+def adopt_surviving_changes(
+    operator: OperatorState, survivors: Sequence[Survivor], *, allows_missing: bool = False
+) -> None:
     """The state directory may be older than the disks. The caller saves the registry."""
-    registry = operator.registry
+
+    def find_bodies(_: object) -> Iterator[bytes]:
+        for _, store in open_state_stores(survivors):
+            yield from read_stored_enrollments(store)
+
+    registry, adopted = operator.registry, list(operator.registry.changes)
     for survivor, store in open_state_stores(survivors):
         stored = read_stored_changes(store)
         registry.add_branch_revocations(read_branch_revocations(store))
-        count = min(len(stored), len(registry.changes))
-        if stored[:count] == registry.changes[:count] or list_chain_hashes(
+        count = min(len(stored), len(adopted))
+        if stored[:count] == adopted[:count] or list_chain_hashes(
             stored[:count]
-        ) == list_chain_hashes(registry.changes[:count]):
-            if stored[count:]:
-                adopt_changes(operator, stored[count:])
-        elif open_change(stored[-1], skip_verification).term >= registry.get_term():
+        ) == list_chain_hashes(adopted[:count]):
+            adopted += stored[count:]
+        elif get_term(stored) >= get_term(adopted):
             raise InputError(
                 f"the signed changes in {survivor.data_directory} conflict with those of this copy "
                 "of the state directory; recover with the copy that issued them, or move that "
                 "directory aside and convert it later with --rejoin"
             )
         else:
-            registry.add_branch_revocations(list_discarded_revocations(stored, registry.changes))
+            registry.add_branch_revocations(list_discarded_revocations(stored, adopted))
+    if further := adopted[len(registry.changes) :]:
+        adopt_changes(operator, further, find_bodies, allows_missing=allows_missing)
 
 
 def open_state_stores(survivors: Sequence[Survivor]) -> Iterator[tuple[Survivor, Store]]:

@@ -12,6 +12,7 @@ from meshfl.cli.client_options import RegionOption
 from meshfl.cli.inspect_command import run_list, run_show
 from meshfl.cli.operator_options import (
     ForceOption,
+    RevokeMissingOption,
     StateOption,
     UrlOption,
     change_fleet,
@@ -251,6 +252,7 @@ def run_publish(
         ),
     ] = None,
     region: RegionOption = None,
+    revokes_missing: RevokeMissingOption = False,
 ) -> None:
     """Exchange signed changes with running nodes, in both directions.
 
@@ -259,12 +261,17 @@ def run_publish(
     from meshfl.admin.life_cycle import describe_revoked_keys, list_nodes_with_revoked_keys
     from meshfl.admin.publishing import synchronize_changes
     from meshfl.admin.regional_changes import create_region_loop
+    from meshfl.client.status import format_names
 
     def publish_region(name: str) -> bool:
-        change, adopted_count = synchronize_changes(state, urls or (), kept_side, name)
+        change, adopted_count = synchronize_changes(
+            state, urls or (), kept_side, name, revokes_missing=revokes_missing
+        )
         if adopted_count:
             label = format_region_label(change)
             print(f"{label}Adopted {adopted_count:,} changes that another copy of {state} issued.")
+        if change.missing_nodes:
+            print(f"Revoked {format_names(change.missing_nodes)}, whose details were not found.")
         report_publication(change)
         if names := list_nodes_with_revoked_keys(change.state.registry):
             typer.echo(f"warning: {describe_revoked_keys(names)}", err=True)

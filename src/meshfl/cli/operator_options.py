@@ -21,6 +21,13 @@ UrlOption = Annotated[
         "--url", metavar="URL", help="API of a running node. Default: those in nodes.json."
     ),
 ]
+RevokeMissingOption = Annotated[
+    bool,
+    typer.Option(
+        "--revoke-missing",
+        help="Revoke the nodes that another copy has enrolled, and whose details cannot be found.",
+    ),
+]
 ForceOption = Annotated[
     bool, typer.Option("--force", help="Proceed even if devices lose their route to the mesh.")
 ]

@@ -7,6 +7,7 @@ import typer
 from rich.console import Console
 
 from meshfl.cli.client_options import JsonOption, print_json, print_table
+from meshfl.cli.operator_options import RevokeMissingOption
 from meshfl.errors import InputError
 
 if TYPE_CHECKING:
@@ -53,6 +54,7 @@ def run_recover(
             help="In a fleet of several regions, the one to recover. The others run on.",
         ),
     ] = "",
+    revokes_missing: RevokeMissingOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Start a new fleet generation from surviving data directories. Stop their nodes first."""
@@ -76,6 +78,7 @@ def run_recover(
             source_versions=dict(map(parse_source_option, source_options or ())),
             region_name=region,
             dry_run=dry_run,
+            revokes_missing=revokes_missing,
             report_progress=progress.update,
         )
     for node, numbers in result.undecided_versions.items():

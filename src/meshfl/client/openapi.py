@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from meshfl.archive.wire.messages import MAX_VERSION
-from meshfl.client import schema
+from meshfl.client import enrollments, schema
 from meshfl.client.node import FORWARDED_PATHS, ROUTE_PARAMETER
 from meshfl.inspection.wire.messages import MAX_ROUTE_LENGTH
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
@@ -210,6 +210,20 @@ OPERATIONS = (
         "Deliver changes that `meshfl device` signed",
         schema.ChangeReceipt,
         request=list[bytes],
+    ),
+    Operation(
+        "postEnrollments",
+        enrollments.ENROLLMENTS_PATH,
+        "Deliver the signed bodies of enrollments, after their change",
+        schema.ChangeReceipt,
+        request=list[bytes],
+    ),
+    Operation(
+        "searchEnrollments",
+        enrollments.SEARCH_PATH,
+        "Search the mesh for the signed bodies of enrollments",
+        list[bytes],
+        request=enrollments.EnrollmentSearch,
     ),
     Operation("getMetrics", "/metrics", "Prometheus metrics", TEXT),
     Operation("getHealth", "/healthz", "Liveness", schema.Health),

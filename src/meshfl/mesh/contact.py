@@ -7,6 +7,7 @@ An idle field link is silent, so nothing else would use it. A link may lead to a
 - It is *required*: a signed change has created it, so the neighbor may know neither the link nor
   this address. It forgets both with its disk, so the link is tried after each round of silence. So
   is a link that was down after the round interval had fallen, which the neighbor may not know.
+  Each attempt on a link that is down can cost handshakes, so it gets at most one per round.
 - A census has listed the neighbor as absent. A root does so while it has no quorum, and after a
   round that preceded its announced time.
 
@@ -35,6 +36,7 @@ class NeighborContact:
     __slots__ = (
         "_absent_bounds",
         "_announcement_time",
+        "_attempt_times",
         "_backoff",
         "_batch_time",
         "_census_time",
@@ -60,6 +62,8 @@ class NeighborContact:
         self._send_beacon = send_beacon
         self._get_round_interval = get_round_interval
         self._required: set[int] = set()
+        # By required neighbor, when it was last contacted.
+        self._attempt_times: dict[int, float] = {}
         # The neighbors that are yet to be told of a restart or a lower round interval, unless they
         # are heard after `_announcement_time`.
         self._uninformed: set[int] = set()
@@ -124,6 +128,9 @@ class NeighborContact:
         idle_seconds = self._compute_pass_seconds() - PROBE_SECONDS
         announcement_seconds = port.get_time() - self._announcement_time
         for neighbor in sorted(others, key=lambda neighbor: hash((neighbor, port.index))):
+            attempt_seconds = port.get_time() - self._attempt_times.get(neighbor, -math.inf)
+            if attempt_seconds < idle_seconds and neighbor not in self._uninformed:
+                continue
             seconds = idle_seconds if neighbor in self._required else announcement_seconds
             min_silences[neighbor] = min(seconds, min_silences.get(neighbor, math.inf))
         return [
@@ -153,6 +160,8 @@ class NeighborContact:
             self._schedule_batch(min(self._backoff.delay_seconds, max_seconds))
 
     def _contact_neighbor(self, neighbor: int) -> None:
+        if neighbor in self._required:
+            self._attempt_times[neighbor] = self._port.get_time()
         if neighbor in self._neighbors.links:
             self._send_beacon(neighbor)
         else:

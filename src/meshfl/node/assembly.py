@@ -4,10 +4,11 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.checker.capture import CaptureWriter
 from meshfl.client.status import format_names
@@ -15,7 +16,6 @@ from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.host.host import Host
 from meshfl.learning.trial import run_trial
 from meshfl.node.branch_revocations import BranchRevocation
-from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import (
     DeviceReset,
     DeviceRevocation,
@@ -36,9 +36,10 @@ from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.staleness import find_stale_causes
+from meshfl.node.neighbor_contact import is_tree_neighbor
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
-from meshfl.node.transport.change_driver import describe_conflict
+from meshfl.node.transport.change_driver import PeerSession, describe_conflict
 from meshfl.node.transport.selection import create_transport
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
@@ -74,7 +75,7 @@ class Node:
         self.credentials = Credentials(options.config_path.parent, self.region.name)
         self._change_store = ChangeStore(stores.state, self.state_writer)
         self.store_changes = self._change_store.store_changes
-        self.changes = ChangeLog(self.credentials.verify_signature, config.name, self._change_store)
+        self.changes = self._change_store.create_log(self.credentials, config.name)
         specs = self._load_specs(options.config_path)
         self.device_indexes = {spec.device_id: spec.index for spec in specs}
         # The device of each index that this process has hosted.
@@ -112,6 +113,10 @@ class Node:
             self.driver.is_pacing = lambda: forecasting.workload.is_pacing()
         self.changes.on_branch_revocation = self._queue_branch_revocation
         self._update_borders()
+        self.changes.enrollments.on_named_body = self._queue_enrollment
+        self._are_links_outdated = False
+        if self.transport.field_links:
+            self.transport.change_driver.exchange.is_tree_peer = self._is_tree_peer
         self.transport.apply_access_rules()
         self.host.start(self.driver.get_time())
 
@@ -139,6 +144,8 @@ class Node:
             self.host.health.revoked_peers = self.transport.list_revoked_peers()
             for store in self._stores:
                 store.is_log_restart_paused = is_being_copied(store.path)
+            if (roster := self.get_roster()) is not None:
+                self.changes.enrollments.release_joined(roster)
             await self.store_changes()
             self._change_store.release_memory()
             next(scrub_steps, None)
@@ -220,6 +227,39 @@ class Node:
             return describe_conflict("the newest epoch")
         return None
 
+    def get_roster(self) -> AbstractBitMap | None:
+        """Return None while the newest epoch may count the devices of another branch."""
+        epoch = self.host.newest_epoch
+        return epoch.roster if epoch.record.policy.term == self.changes.term else None
+
+    def _is_tree_peer(self, session: PeerSession) -> bool:
+        indexes = self.changes.get_devices(session.certificate.name, session.certificate.devices)
+        host = self.host
+        return not host.specs or any(is_tree_neighbor(host, own, indexes) for own in host.specs)
+
+    def _queue_enrollment(self) -> None:
+        """One message may bring many bodies."""
+        if not self._are_links_outdated:
+            self._are_links_outdated = True
+            asyncio.get_running_loop().call_soon(self._apply_enrollments)
+
+    def _apply_enrollments(self) -> None:
+        self._are_links_outdated = False
+        self.store_changes()
+        self.transport.apply_access_rules()
+        try:
+            self._update_links(self._build_specs(self._config_path), self.driver.get_time())
+        except MeshflError as error:
+            self.request_stop(error)
+        self.driver.schedule_slice()
+
+    def _update_links(self, specs: Iterable[DeviceSpec], now: float) -> None:
+        host = self.host
+        for spec in (spec for spec in specs if spec.index in host.specs):
+            for neighbor in set(spec.neighbors) ^ set(host.specs[spec.index].neighbors):
+                change_link = host.add_link if neighbor in spec.neighbors else host.remove_link
+                change_link(spec.index, neighbor, now)
+
     def _queue_branch_revocation(self, revocation: BranchRevocation) -> None:
         """The chain may be in the middle of discarding a branch."""
         self._change_store.add_branch_revocation(revocation)
@@ -252,7 +292,8 @@ class Node:
             router.remove_link(link)
         for link in links:
             router.add_link(link)
-        self.transport.set_border_peers(borders.get_peers(links, self.config.border_peers))
+        peers = self.changes.foreign_nodes = borders.get_peers(links, self.config.border_peers)
+        self.transport.set_border_peers(peers)
 
     def _follow_new_term(self, now: float) -> None:
         """Make the host match a chain that may have replaced any of the earlier changes."""
@@ -272,10 +313,7 @@ class Node:
             host.remove_device(index, now)
         for index in specs.keys() - host.specs.keys():
             host.add_device(specs[index], now)
-        for index, spec in specs.items():
-            for neighbor in set(spec.neighbors) ^ set(host.specs[index].neighbors):
-                change_link = host.add_link if neighbor in spec.neighbors else host.remove_link
-                change_link(index, neighbor, now)
+        self._update_links(specs.values(), now)
         for sequence, directive in self.changes.directives.items():
             host.add_directive(sequence, directive, now)
 
@@ -413,7 +451,7 @@ class Node:
                         change_link(local, neighbor, now)
 
     def _apply_enrollment(self, change: Enrollment, now: float) -> None:
-        neighbors = tuple(sorted(set(change.spec.neighbors) - self.changes.revoked_devices))
+        neighbors = tuple(BitMap(change.spec.neighbors) - self.changes.revoked_devices)
         spec = replace(change.spec, neighbors=neighbors)
         if change.node != self.config.name:
             for neighbor in self.host.specs.keys() & neighbors:

@@ -15,8 +15,10 @@ from meshfl.node.changes import (
     DeviceRevocation,
     Enrollment,
     EnrollmentBatch,
+    EnrollmentRange,
     PolicyChange,
     RevocationBatch,
+    RevocationSet,
     compute_chain_hash,
     decode_specs,
     list_chain_hashes,
@@ -62,7 +64,9 @@ def list_branch_revocations(
                 limits.append(change.spec.index)
             case EnrollmentBatch():
                 limits.append(next(decode_specs(change)).index)
-            case DeviceRevocation() | CertificateRevocation() | RevocationBatch():
+            case EnrollmentRange():
+                limits.append(change.first_index)
+            case DeviceRevocation() | CertificateRevocation() | RevocationBatch() | RevocationSet():
                 revoking.append(signed_change)
             case PolicyChange() if change.incarnation:
                 revoking.append(signed_change)

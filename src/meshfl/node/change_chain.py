@@ -35,7 +35,7 @@ class ChangeChain:
         self.term = 0
         # The length of the chain up to its newest change that issues an identity.
         self.identity_count = 0
-        self._verify_signature = verify_signature
+        self.verify_signature = verify_signature
         # By the number of changes that each covers.
         self._hashes = [b""]
         # The staged changes follow the first `_fork_count` ones of the chain.
@@ -61,7 +61,7 @@ class ChangeChain:
 
     def add_change(self, signed_change: bytes) -> Change | None:
         """Verify a change. Return it if it became the head, which it does at most once."""
-        change = open_change(signed_change, self._verify_signature)
+        change = open_change(signed_change, self.verify_signature)
         sequence, staged_count = change.sequence, self._fork_count + len(self._staged_changes)
         if sequence == staged_count and _has_parent(change, self.staged_hash):
             return self._stage_change(change, signed_change)
@@ -78,7 +78,7 @@ class ChangeChain:
 
     def is_conflicting(self, signed_change: bytes) -> bool:
         """Return whether the change is known to lie on another branch."""
-        sequence = open_change(signed_change, self._verify_signature).sequence
+        sequence = open_change(signed_change, self.verify_signature).sequence
         if sequence > self.change_count:
             return signed_change in self._staged_changes[-1:]
         return not self._contains_change(sequence, signed_change)
@@ -87,7 +87,7 @@ class ChangeChain:
         """Verify and keep `revocation`, unless it is known."""
         if (key := revocation.compute_key()) in self.branch_revocations:
             return
-        open_change(revocation.signed_change, self._verify_signature)
+        open_change(revocation.signed_change, self.verify_signature)
         self.branch_revocations[key] = revocation
         self.branch_digest ^= key
         if self._has_fork_point(revocation):
@@ -131,10 +131,10 @@ class ChangeChain:
         self._apply_revocations_at_head()
         for sequence in range(self._fork_count):
             kept = self.signed_changes[sequence]
-            self._apply_change(open_change(kept, self._verify_signature), kept)
+            self._apply_change(open_change(kept, self.verify_signature), kept)
             self._apply_revocations_at_head()
         for staged in staged_changes:
-            self._append_change(open_change(staged, self._verify_signature), staged)
+            self._append_change(open_change(staged, self.verify_signature), staged)
         return change
 
     def _append_change(self, change: Change, signed_change: bytes) -> None:

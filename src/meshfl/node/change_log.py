@@ -1,12 +1,15 @@
 """The devices, links, peers and access rules that follow from the signed changes."""
 
 from array import array
+from bisect import insort
 from collections import defaultdict
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
+from operator import attrgetter
 
 import numpy as np
 from msgspec.structs import replace
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.node.border_state import BorderState
 from meshfl.node.branch_revocations import BranchRevocation
@@ -20,9 +23,11 @@ from meshfl.node.changes import (
     EnrollmentBatch,
     LinkChange,
     PolicyChange,
+    RevocationSet,
     SignedChanges,
     SingleChange,
     decode_specs,
+    format_node_name,
     list_issued_serials,
     map_incarnations,
     open_change,
@@ -31,9 +36,14 @@ from meshfl.node.changes import (
 )
 from meshfl.node.config import parse_node_number
 from meshfl.node.credentials import NodeCertificate
+from meshfl.node.enrollment_store import EnrollmentRows, EnrollmentStore, Holder, build_holder
+from meshfl.node.enrollments import EnrollmentBody
 from meshfl.protocol.policy import LinkedDirective
 from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.settings import DeviceSpec
+
+# A name that no change mentions.
+NO_NODE = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,25 +52,59 @@ class DeviceGrant:
 
     initial: range
     enrolled: frozenset[int]
-    revoked: Container[object]
+    revoked: AbstractBitMap
 
     def __contains__(self, index: object) -> bool:
-        return (index in self.initial or index in self.enrolled) and index not in self.revoked
+        is_granted = index in self.initial or index in self.enrolled
+        return is_granted and index not in self.revoked  # type: ignore[operator]
 
 
 class ChangeLog(ChangeChain):
-    """The verified changes that are known to a node, or to the operator."""
+    """The verified changes of a node, or of the operator. Implements EnrollmentLog."""
 
     def __init__(
         self,
         verify_signature: Callable[[bytes, bytes], None],
         node: str | None = None,
         signed_changes: SignedChanges | None = None,
+        certified_devices: range = range(0),
+        enrollment_rows: EnrollmentRows | None = None,
     ) -> None:
-        """With `node`, it keeps the links and peers of that node only."""
+        """With `node`, it keeps the links and peers of that node only.
+
+        `certified_devices` holds the indexes that the certificate of `node` grants.
+        """
         super().__init__(verify_signature, signed_changes)
         self._node = node
         self._clear_state()
+        own = build_holder(parse_node_number(node) if node else -1, certified_devices)
+        self.enrollments = EnrollmentStore(self, self, own, enrollment_rows)
+        # As `initial_devices`, for the nodes that no change needs to have named.
+        self.provisioned_devices: Mapping[str, tuple[int, int]] = {}
+        # Nodes of other regions, whose certificates grant the indexes of those.
+        self.foreign_nodes: Container[str] = ()
+
+    def add_change(self, signed_change: bytes) -> Change | None:
+        term, change = self.term, super().add_change(signed_change)
+        if self.term > term:
+            self.enrollments.delete_obsolete(self.enrollments.indexes)
+            for body in self.enrollments.named_bodies.values():
+                self.add_enrollment(body)
+        elif change:
+            self.enrollments.delete_obsolete(self.revoked_devices)
+        return change
+
+    def add_enrollment(self, body: EnrollmentBody) -> None:
+        enrollment = body.build_enrollment()
+        self.initial_devices |= enrollment.initial_devices
+        for node in self._select_nodes(enrollment):
+            if enrollment not in (changes := self._link_changes[node]):
+                insort(changes, enrollment, key=attrgetter("sequence"))
+
+    def remove_enrollment(self, body: EnrollmentBody) -> None:
+        enrollment = body.build_enrollment()
+        for node in self._select_nodes(enrollment):
+            self._link_changes[node] = [c for c in self._link_changes[node] if c != enrollment]
 
     def _clear_state(self) -> None:
         super()._clear_state()
@@ -69,13 +113,17 @@ class ChangeLog(ChangeChain):
         self._issued_serials: dict[int, set[int]] = {}
         # By node, the minimum_serial and fork_count of each revocation on another branch.
         self._branch_serials: dict[str, list[tuple[int, int]]] = defaultdict(list)
+        # The only index of each certificate that was revoked with its device.
+        self._revoked_grants = BitMap()
+        # The same for each revocation on another branch, with its minimum_serial and fork_count.
+        self._branch_grants: list[tuple[AbstractBitMap, int, int]] = []
         # None for a node without a successor.
         self._new_addresses: dict[str, str | None] = {}
-        # Each enrolled device, and the number of its node. Any node may yet become a peer.
+        # Each device that no certificate grants, and the number of its node, a possible peer.
         self._enrolled_indexes, self._enrolled_nodes = array("I"), array("I")
         self._link_changes: dict[str, list[Enrollment | LinkChange]] = defaultdict(list)
         self.borders = BorderState()
-        self.revoked_devices: set[int] = set()
+        self.revoked_devices = BitMap()
         # By device index, the serial number of its last replacement or conflict resolution.
         self.incarnations: dict[int, int] = {}
         # Epochs may have recorded another branch's incarnation for these indexes, and never lower
@@ -93,6 +141,8 @@ class ChangeLog(ChangeChain):
         if isinstance(change, PolicyChange) and change.incarnation:
             self._resolution_serial = change.incarnation
             self._raise_contested_incarnations()
+        elif isinstance(change, RevocationSet):
+            self._revoked_grants |= change.list_revoked_grants()
         elif isinstance(change, EnrollmentBatch):
             for spec in decode_specs(change):
                 self._record_owner(spec.index, change.device_nodes[spec.index])
@@ -112,7 +162,10 @@ class ChangeLog(ChangeChain):
         revoking_change = open_change(revocation.signed_change, skip_verification)
         self._contested_indexes.update(map_incarnations(revoking_change))
         self._raise_contested_incarnations()
-        for change in split_change(revoking_change, ""):
+        if isinstance(revoking_change, RevocationSet):
+            grants = revoking_change.list_revoked_grants() & BitMap(range(limit))
+            self._branch_grants.append((grants, revoking_change.minimum_serial, fork_count))
+        for change in split_change(revoking_change, NO_NODE):
             if isinstance(change, DeviceRevocation) and change.index < limit:
                 self.revoked_devices.add(change.index)
             elif isinstance(change, CertificateRevocation):
@@ -130,18 +183,40 @@ class ChangeLog(ChangeChain):
                 self.incarnations[index] = self._resolution_serial
 
     def is_revoked(self, certificate: NodeCertificate) -> bool:
-        return self.is_key_revoked(certificate.name, certificate.key_serial)
+        devices = range(0) if certificate.name in self.foreign_nodes else certificate.devices
+        return self.is_key_revoked(certificate.name, certificate.key_serial, devices)
 
-    def is_key_revoked(self, node: str, key_serial: int) -> bool:
-        return key_serial < self._minimum_serials.get(node, 0) or any(
+    def is_key_revoked(self, node: str, key_serial: int, devices: range | None = None) -> bool:
+        """`devices` is the grant of the key's certificate. The default is the one known here."""
+        index = build_holder(0, self._get_grant(node) if devices is None else devices).device
+        if index in self._revoked_grants or key_serial < self._minimum_serials.get(node, 0):
+            return True
+        by_grant = (item[1:] for item in self._branch_grants if index in item[0])
+        return any(
             key_serial < minimum_serial and key_serial not in self._issued_serials[fork_count]
-            for minimum_serial, fork_count in self._branch_serials.get(node, ())
+            for minimum_serial, fork_count in (*self._branch_serials.get(node, ()), *by_grant)
         )
+
+    def is_retired(self, holder: Holder) -> bool:
+        is_listed = self._new_addresses.get(format_node_name(holder.node), "") is None
+        return is_listed or holder.device in self._revoked_grants
+
+    def has_devices(self, holder: Holder) -> bool:
+        """Return whether a node that was enrolled with `holder.device` has an unrevoked device."""
+        if holder.device not in self.revoked_devices:
+            return True
+        if holder.node not in self._enrolled_nodes:
+            return False
+        pairs = zip(self._enrolled_indexes, self._enrolled_nodes, strict=True)
+        return any(node == holder.node and i not in self.revoked_devices for i, node in pairs)
+
+    def _get_grant(self, node: str) -> range:
+        return range(*self.initial_devices.get(node) or self.provisioned_devices.get(node, (0, 0)))
 
     def get_devices(self, node: str, initial_devices: range) -> Container[int]:
         is_hosted = np.asarray(self._enrolled_nodes) == parse_node_number(node)
         enrolled = frozenset(np.asarray(self._enrolled_indexes)[is_hosted].tolist())
-        if enrolled or not self.revoked_devices.isdisjoint(initial_devices):
+        if enrolled or self.revoked_devices.intersect(BitMap(initial_devices)):
             return DeviceGrant(initial_devices, enrolled, self.revoked_devices)
         return initial_devices
 
@@ -164,6 +239,7 @@ class ChangeLog(ChangeChain):
             name: address
             for name in addresses
             if (address := self._new_addresses.get(name, addresses[name]))
+            and build_holder(0, self._get_grant(name)).device not in self._revoked_grants
         }
 
     def apply_to_specs(self, node: str, initial_specs: list[DeviceSpec]) -> list[DeviceSpec]:
@@ -182,10 +258,10 @@ class ChangeLog(ChangeChain):
                 link_states[index][neighbor] = link_states[neighbor][index] = is_added
         revoked = self.revoked_devices
         for index, spec in specs.items():
-            if index in link_states or not revoked.isdisjoint(spec.neighbors):
+            if index in link_states or (revoked and revoked.intersect(BitMap(spec.neighbors))):
                 states = dict.fromkeys(spec.neighbors, True) | link_states[index]
-                linked = {neighbor for neighbor, is_linked in states.items() if is_linked}
-                specs[index] = replace(spec, neighbors=tuple(sorted(linked - revoked)))
+                linked = BitMap(neighbor for neighbor, is_linked in states.items() if is_linked)
+                specs[index] = replace(spec, neighbors=tuple(linked - revoked))
         return [spec for index, spec in specs.items() if index not in revoked]
 
     def _record_owner(self, index: int, node: str) -> None:
@@ -197,10 +273,13 @@ class ChangeLog(ChangeChain):
         changes = self._link_changes.get(node, ())
         return {frozenset(change.devices) for change in changes if isinstance(change, LinkChange)}
 
+    def _select_nodes(self, change: Enrollment | LinkChange) -> list[str]:
+        return [node for node in change.addresses if self._node in (None, node)]
+
     def _record_change(self, change: SingleChange) -> None:
         match change:
             case Enrollment() | LinkChange():
-                nodes = [node for node in change.addresses if self._node in (None, node)]
+                nodes = self._select_nodes(change)
                 for node in nodes:
                     self._link_changes[node].append(change)
                 if nodes:

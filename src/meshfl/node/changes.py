@@ -6,14 +6,16 @@ the changes in that order and pass them on, which needs no consensus.
 
 import hashlib
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import accumulate
 from typing import Annotated, NamedTuple, Protocol, TypeVar
 
 from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
+from pyroaring import AbstractBitMap
 
 from meshfl.errors import ProtocolError
 from meshfl.protocol.borders import BorderLink
+from meshfl.protocol.index_gaps import decode_set, encode_set
 from meshfl.protocol.policy import Directive, UnknownDirective
 from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.settings import DeviceSpec
@@ -22,6 +24,7 @@ from meshfl.protocol.settings import DeviceSpec
 PAYLOAD_PREFIX = b"meshfl change v1\n"
 # Only the holder of the signing key could exploit a collision, so a truncated SHA-256 suffices.
 CHAIN_HASH_BYTES = 16
+NODE_NUMBER_LIMIT = (1 << 32) - 1
 # A body is deflated if that makes it shorter. No MessagePack map starts with this byte.
 _ZLIB_PREFIX = b"\x78"
 
@@ -55,7 +58,7 @@ class Enrollment(BaseChange, frozen=True, tag="enrollment"):
     spec: DeviceSpec
     node: str
     addresses: dict[str, str]
-    # The half-open range of indexes that `init` placed on each of those nodes.
+    # The half-open range of indexes that the certificate of each of those nodes grants.
     initial_devices: dict[str, tuple[int, int]] = {}
 
 
@@ -108,7 +111,10 @@ class BorderChange(BaseChange, frozen=True, tag="border"):
 
 
 class EnrollmentBatch(BaseChange, frozen=True, tag="enrollments"):
-    """Each spec names its neighbors of lower index."""
+    """Enrollments that every node receives, such as those on a node that is already running.
+
+    Each spec names its neighbors of lower index.
+    """
 
     # Encoded, since most nodes need none of them.
     specs: list[Raw]
@@ -121,12 +127,51 @@ class EnrollmentBatch(BaseChange, frozen=True, tag="enrollments"):
     new_nodes: bytes = b""
 
 
+class EnrollmentRange(BaseChange, frozen=True, tag="enrollment-range"):
+    """Assigns `count` consecutive indexes, node numbers and serial numbers to one-device nodes.
+
+    Their bodies are outside the chain; see meshfl.node.enrollments.
+    """
+
+    count: int
+    first_index: int
+    first_node: int
+    first_serial: int
+    # Of the bodies, so that different enrollments never have one chain hash.
+    digest: bytes
+
+    @property
+    def indexes(self) -> range:
+        return range(self.first_index, self.first_index + self.count)
+
+    def get_node(self, index: int) -> int:
+        return self.first_node + index - self.first_index
+
+
 class RevocationBatch(BaseChange, frozen=True, tag="revocations"):
-    """Revokes devices, and the certificates of the `nodes` that have no device left."""
+    """The RevocationSet of releases up to 0.4.0, which lists every node."""
 
     indexes: list[int]
     nodes: list[str]
     minimum_serial: int
+
+
+class RevocationSet(BaseChange, frozen=True, tag="revocation-set"):
+    """Revokes devices, and the certificates of the nodes that have no device left.
+
+    A certificate that grants only one index is revoked with that device, so a one-device node costs
+    no further bit. Each set is from encode_set.
+    """
+
+    devices: bytes
+    minimum_serial: int
+    # The numbers of the other revoked nodes.
+    nodes: bytes = b""
+    # Those of `devices` whose certificate stays valid, since its node has further devices.
+    spared: bytes = b""
+
+    def list_revoked_grants(self) -> AbstractBitMap:
+        return decode_set(self.devices) - decode_set(self.spared)
 
 
 class PolicyChange(BaseChange, frozen=True, tag="policy"):
@@ -150,7 +195,7 @@ SingleChange = (
     | LinkChange
     | BorderChange
 )
-Change = SingleChange | EnrollmentBatch | RevocationBatch
+Change = SingleChange | EnrollmentBatch | EnrollmentRange | RevocationBatch | RevocationSet
 
 
 class _ChangeHeader(Struct, frozen=True):
@@ -172,6 +217,10 @@ class NodeContact(NamedTuple):
     name: str
     address: str
     initial_devices: tuple[int, int]
+
+
+def format_node_name(node: int) -> str:
+    return f"node-{node}"
 
 
 def build_enrollment_batch(
@@ -197,13 +246,41 @@ def build_enrollment_batch(
     )
 
 
+def build_revocation_set(
+    sequence: int,
+    indexes: Collection[int],
+    get_contact: Callable[[int], NodeContact],
+    emptied_nodes: Collection[int],
+    minimum_serial: int,
+) -> RevocationSet:
+    """`emptied_nodes` holds the numbers of the nodes that have no device left."""
+    contacts = ((index, get_contact(index)) for index in indexes)
+    granted = {i: node.number for i, node in contacts if node.initial_devices == (i, i + 1)}
+    return RevocationSet(
+        sequence,
+        encode_set(indexes),
+        minimum_serial,
+        encode_set(set(emptied_nodes).difference(granted.values())),
+        encode_set(index for index, node in granted.items() if node not in emptied_nodes),
+    )
+
+
 def decode_specs(batch: EnrollmentBatch) -> Iterator[DeviceSpec]:
     return map(msgpack.Decoder(DeviceSpec).decode, batch.specs)
 
 
 def split_change(change: Change, own_node: str | None) -> Iterator[SingleChange]:
-    """With `own_node`, omit a batch of enrollments that does not name it."""
+    """With `own_node`, omit a batch of enrollments that does not name it.
+
+    Omit the bodies of an EnrollmentRange, and the certificates that a RevocationSet does not list.
+    """
     match change:
+        case EnrollmentRange():
+            pass
+        case RevocationSet(sequence, devices, minimum_serial, node_numbers):
+            names = list(map(format_node_name, decode_set(node_numbers, NODE_NUMBER_LIMIT)))
+            batch = RevocationBatch(sequence, list(decode_set(devices)), names, minimum_serial)
+            yield from split_change(batch, own_node)
         case EnrollmentBatch() if own_node not in (None, *change.device_nodes.values()):
             pass
         case EnrollmentBatch(sequence, _, device_nodes, addresses, ranges):
@@ -234,11 +311,13 @@ def issues_identity(change: Change) -> bool:
     """Return whether the change allocates a device index, or comes with a new certificate."""
     if isinstance(change, CertificateRevocation):
         return change.has_successor
-    return isinstance(change, Enrollment | EnrollmentBatch)
+    return isinstance(change, Enrollment | EnrollmentBatch | EnrollmentRange)
 
 
 def list_issued_serials(change: Change) -> list[int]:
     """Return the serial numbers of the keys that the change comes with."""
+    if isinstance(change, EnrollmentRange):
+        return list(range(change.first_serial, change.first_serial + change.count))
     if isinstance(change, EnrollmentBatch) and change.new_nodes:
         return [serial for _, serial, *_ in msgpack.decode(change.new_nodes).values()]
     if isinstance(change, CertificateRevocation) and change.has_successor:
@@ -281,6 +360,10 @@ def compute_chain_hash(parent_hash: bytes, signed_change: bytes | memoryview) ->
     digest = hashlib.sha256(parent_hash)
     digest.update(_decode_part(signed_change, _SIGNED_DECODER)[0])
     return digest.digest()[:CHAIN_HASH_BYTES]
+
+
+def get_term(signed_changes: Sequence[bytes]) -> int:
+    return open_change(signed_changes[-1], skip_verification).term if signed_changes else 0
 
 
 def list_chain_hashes(signed_changes: Iterable[bytes | memoryview]) -> list[bytes]:

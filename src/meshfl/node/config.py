@@ -30,6 +30,8 @@ CONFIG_FILE = "node.toml"
 PROVISIONING_FILE = "devices.msgpack"
 # The signed changes before the node's provisioning. An enrollment's nodes share it by hard links.
 CHANGES_FILE = "changes.msgpack"
+# The signed bodies of the enrollments that named the node at its provisioning.
+ENROLLMENTS_FILE = "enrollments.msgpack"
 # Written by `meshfl upgrade`: the ProvisioningHeader.peer_devices that release 0.1 lacks.
 PEER_DEVICES_FILE = "peers.msgpack"
 # The rating in kW of each device of the node that has one, by identifier.
@@ -89,7 +91,7 @@ class ProvisioningHeader(Struct, frozen=True, kw_only=True):
     changes: list[bytes] = []
     # The values of agreed_settings.FIXED_SETTINGS; empty in a directory of release 0.1.
     fixed_settings: dict[str, Any] = {}
-    # The half-open range of indexes that `init` placed on each peer; None in release 0.1.
+    # The half-open range of indexes that each peer's certificate grants; None in release 0.1.
     peer_devices: dict[str, tuple[int, int]] | None = None
     # The serialized roster of epoch 0, unless it holds all initial devices.
     first_roster: bytes | None = None

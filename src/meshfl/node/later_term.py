@@ -54,7 +54,7 @@ async def fetch_later_term(
     errors: list[BaseException] = []
     with closing(StoreWriter(store, errors.append)) as writer, mesh_socket.dup() as listener:
         change_store = ChangeStore(store, writer)
-        changes = ChangeLog(credentials.verify_signature, config.name, change_store)
+        changes = change_store.create_log(credentials, config.name)
         change_store.load_chain(changes, config_path)
         if not is_directory_discarded(changes, config_path):
             return False

@@ -6,6 +6,8 @@ A neighbor whose only route is a new relay would therefore never learn of that r
 
 from collections.abc import Container, Iterable
 
+from meshfl.host.host import Host
+from meshfl.mesh.position import ATTACHED, ROOT
 from meshfl.node.config import Provisioning
 from meshfl.node.driver import HostDriver
 from meshfl.protocol.settings import DeviceSpec
@@ -26,6 +28,14 @@ def list_new_links(
         if neighbor not in initial.get(spec.index, ())
         or frozenset((spec.index, neighbor)) in changed_links
     ]
+
+
+def is_tree_neighbor(host: Host, index: int, neighbors: Container[int]) -> bool:
+    """Return whether device `index` uses a link to `neighbors`. Outside a tree, it may use any."""
+    device = host.get_device(index)
+    if device is None or (position := device.waves.position).state not in (ATTACHED, ROOT):
+        return True
+    return any(neighbor in neighbors for neighbor in (position.parent, *position.children))
 
 
 def contact_neighbors(

@@ -6,11 +6,12 @@ from contextlib import suppress
 
 from meshfl.errors import StorageError
 from meshfl.host.host import Host
-from meshfl.node.change_log import ChangeLog
-from meshfl.node.changes import PolicyChange, RevocationBatch, skip_verification
+from meshfl.node.change_log import NO_NODE, ChangeLog
+from meshfl.node.changes import PolicyChange, RevocationSet, skip_verification
 from meshfl.node.storage.change_store import build_replacement_batch, read_stored_changes
 from meshfl.node.transport.change_exchange import ChangeExchange
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
+from meshfl.protocol.index_gaps import decode_set
 from meshfl.simulator.connections import Connections
 from meshfl.simulator.events import Frame, PostChanges
 from meshfl.simulator.store import MemoryStore
@@ -25,7 +26,7 @@ class NodeChanges(ABC):
         self.signed_changes: list[bytes] = []
         self.next_deadline = now
         self._host, self._store, self._connections = host, store, connections
-        self._log = ChangeLog(skip_verification, "", self.signed_changes)
+        self._log = ChangeLog(skip_verification, NO_NODE, self.signed_changes)
         self.add_changes(read_stored_changes(store), now)
 
     def add_changes(self, signed_changes: list[bytes], now: float) -> None:
@@ -34,7 +35,7 @@ class NodeChanges(ABC):
         for change in changes:
             if isinstance(change, PolicyChange):
                 self._host.add_directive(change.sequence, log.directives[change.sequence], now)
-            for index in change.indexes if isinstance(change, RevocationBatch) else ():
+            for index in decode_set(change.devices) if isinstance(change, RevocationSet) else ():
                 self._host.remove_device(index, now)
         if changes:
             self.request_roster_update(now)

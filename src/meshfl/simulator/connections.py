@@ -35,6 +35,7 @@ class Connections:
             for peer in placement.get_peer_nodes(node)
         }
         self.boot_count = 0
+        self.placement = placement
         self.initial_device_count = len(placement.device_ids)
         self._peers_by_name = {peer.name: peer for peer in self.peers.values()}
         self._node = node

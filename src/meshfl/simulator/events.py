@@ -68,6 +68,8 @@ class PostChanges(Struct, frozen=True, tag=True):
     signed_changes: list[bytes]
     # The enrolled device whose node directory holds them, if they are not posted to an API.
     device: int | None = None
+    # The signed bodies of enrollments that come with them.
+    signed_bodies: list[bytes] = []
 
 
 class ChangePacket(Struct, frozen=True, tag=True):

@@ -4,30 +4,36 @@ The devices of a simulated node share one host, which applies a change once any 
 """
 
 import math
+import sys
 from collections.abc import Callable, Iterable
 from functools import partial
 from heapq import heappop, heappush
 from itertools import count
 
+from pyroaring import BitMap
+
 from meshfl.host.host import Host
 from meshfl.node.change_chain import ChangeChain
-from meshfl.node.changes import skip_verification
-from meshfl.node.transport.change_exchange import ChangeExchange
+from meshfl.node.changes import EnrollmentRange, RevocationSet, skip_verification
+from meshfl.node.enrollment_store import EnrollmentStore, Holder
+from meshfl.node.enrollments import EnrollmentBody
+from meshfl.node.neighbor_contact import is_tree_neighbor
+from meshfl.node.transport.enrollment_exchange import EnrollmentExchange
 from meshfl.protocol import history
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
 from meshfl.simulator.changes import NodeChanges
 from meshfl.simulator.connections import Connections
 from meshfl.simulator.events import BootId, ChangePacket, PostChanges
 from meshfl.simulator.medium import Medium
+from meshfl.simulator.signing import get_node_number
 from meshfl.simulator.store import MemoryStore
 
 
 class DeviceBoot:
     __slots__ = ("boot_id", "deadline", "exchange", "peer_boot_ids")
 
-    def __init__(self, boot_id: BootId, chain: ChangeChain) -> None:
-        self.boot_id = boot_id
-        self.exchange: ChangeExchange[int] = ChangeExchange(chain, MAX_DATAGRAM_BYTES)
+    def __init__(self, boot_id: BootId, exchange: EnrollmentExchange[int]) -> None:
+        self.boot_id, self.exchange = boot_id, exchange
         # By neighbor, the boot that its session belongs to.
         self.peer_boot_ids: dict[int, BootId] = {}
         # The earliest scheduled call of `take_messages`.
@@ -35,19 +41,19 @@ class DeviceBoot:
 
 
 class RadioChanges(NodeChanges):
-    """A device has no state here until a change reaches its node."""
+    """Implements EnrollmentLog. A device has no state here until a change reaches its node."""
 
     def __init__(
         self, host: Host, store: MemoryStore, connections: Connections, medium: Medium, now: float
     ) -> None:
         super().__init__(host, store, connections, now)
         self._medium, medium.on_session = medium, self._announce_session
-        self._chains: dict[int, ChangeChain] = {}
+        self._disks: dict[int, EnrollmentStore] = {}
         self._boots: dict[int, DeviceBoot] = {}
         # Every device has the changes that were on the node's disk at its start.
         self._stored_count = len(self.signed_changes)
-        # By enrolled device, the changes in its node directory, which survive a blank disk.
-        self._provisioned_counts: dict[int, int] = {}
+        # By enrolled device, the content of its node directory, which survives a blank disk.
+        self._directories: dict[int, PostChanges] = {}
         self._running: set[int] = set()
         self._sequence_numbers = count()
         self._tasks: list[tuple[float, int, Callable[[], None]]] = []
@@ -58,7 +64,10 @@ class RadioChanges(NodeChanges):
             self._running.update(devices)
             self._schedule(self._now, partial(self._contact_neighbors, devices.copy()))
             for device in devices if event.epoch < 0 and self.signed_changes else ():
-                self._chains[device] = self._build_chain(self._provisioned_counts.get(device, 0))
+                directory = self._directories.get(device, PostChanges([]))
+                self._disks[device] = self._build_disk(device, len(directory.signed_changes))
+                for signed_body in directory.signed_bodies:
+                    self._disks[device].add_body(signed_body)
         elif type(event) is history.Stop:
             self._running.difference_update(devices)
             for device in devices:
@@ -68,11 +77,38 @@ class RadioChanges(NodeChanges):
     def post_changes(self, post: PostChanges, now: float) -> None:
         device = min(self._running, default=None) if post.device is None else post.device
         if post.device is not None:
-            self._provisioned_counts[post.device] = len(post.signed_changes)
+            self._directories[post.device] = post
         if device is not None and device in self._running:
             self._now = now
             self._extend_chain(device, post.signed_changes)
+            exchange = self._get_boot(device).exchange
+            for signed_body in post.signed_bodies:
+                if post.device is None:
+                    # A real device joins only after this post, so its body must be passed on.
+                    exchange.store.add_posted_body(signed_body, BitMap())
+                else:
+                    exchange.store.add_body(signed_body)
+            if post.device is not None:
+                exchange.repeat_offers()
             self._schedule(now, partial(self._send_device_messages, device))
+
+    def get_enrollments(self, device: int) -> EnrollmentStore:
+        return self._get_boot(device).exchange.store
+
+    def poll_search(self, device: int, token: int, query: bytes, now: float) -> list[bytes]:
+        """Return the new results of an operator's search through `device`."""
+        exchange, self.next_deadline = self._get_boot(device).exchange, now
+        self._schedule(now, partial(self._send_device_messages, device))
+        return exchange.poll_search(token, query, 0, sys.maxsize, now)
+
+    def is_retired(self, holder: Holder) -> bool:
+        return self._log.is_retired(holder)
+
+    def add_enrollment(self, body: EnrollmentBody) -> None:
+        """The hosts have had the device's links since its start."""
+
+    def remove_enrollment(self, body: EnrollmentBody) -> None:
+        """The host removes a revoked device's links."""
 
     def receive_packet(self, packet: ChangePacket, now: float) -> None:
         self._schedule(now, partial(self._handle_packet, packet))
@@ -96,18 +132,26 @@ class RadioChanges(NodeChanges):
             for neighbor in neighbors:
                 self._host.require_link(device, neighbor, self._now)
 
-    def _build_chain(self, change_count: int) -> ChangeChain:
+    def _get_holder(self, device: int) -> Holder:
+        return Holder(get_node_number(self._connections.placement, device), device)
+
+    def _is_tree_peer(self, device: int, neighbor: int) -> bool:
+        return is_tree_neighbor(self._host, device, (neighbor,))
+
+    def _build_disk(self, device: int, change_count: int) -> EnrollmentStore:
         chain = ChangeChain(skip_verification)
         for signed_change in self.signed_changes[:change_count]:
             chain.add_change(signed_change)
-        return chain
+        return EnrollmentStore(chain, self, self._get_holder(device), None)
 
     def _get_boot(self, device: int) -> DeviceBoot:
         if device not in self._boots:
-            if device not in self._chains:
-                self._chains[device] = self._build_chain(self._stored_count)
+            if device not in self._disks:
+                self._disks[device] = self._build_disk(device, self._stored_count)
             boot_id = self._connections.boot_count, next(self._sequence_numbers)
-            self._boots[device] = DeviceBoot(boot_id, self._chains[device])
+            exchange = EnrollmentExchange(self._disks[device], MAX_DATAGRAM_BYTES, self._get_holder)
+            exchange.is_tree_peer = partial(self._is_tree_peer, device)
+            self._boots[device] = DeviceBoot(boot_id, exchange)
             for neighbor in self._medium.sessions[device]:
                 self._schedule(self._now, partial(self._send_packet, device, neighbor, b""))
         return self._boots[device]
@@ -117,9 +161,13 @@ class RadioChanges(NodeChanges):
         boot = self._boots.get(device)
         if self.signed_changes if boot is None else neighbor not in boot.peer_boot_ids:
             self._schedule(self._now, partial(self._send_packet, device, neighbor, b""))
+        peer = boot.exchange.peers.get(neighbor) if boot else None
+        if peer and peer.is_claim_deferred and self._is_tree_peer(device, neighbor):
+            self._schedule(self._now, partial(self._send_device_messages, device))
 
     def _extend_chain(self, device: int, signed_changes: Iterable[bytes]) -> None:
-        chain = self._get_boot(device).exchange.chain
+        store = self.get_enrollments(device)
+        chain = store.chain
         for signed_change in signed_changes:
             if change := chain.add_change(signed_change):
                 if change.sequence == len(self.signed_changes):
@@ -127,6 +175,10 @@ class RadioChanges(NodeChanges):
                 # The devices of a node share one copy.
                 chain.signed_changes.pop()
                 chain.signed_changes.append(self.signed_changes[change.sequence])
+                if isinstance(change, EnrollmentRange):
+                    store.release_joined(self._host.newest_epoch.roster)
+                elif isinstance(change, RevocationSet):
+                    store.delete_obsolete(self._log.revoked_devices)
 
     def _handle_packet(self, packet: ChangePacket) -> None:
         device, neighbor = packet.target, packet.source
@@ -144,7 +196,9 @@ class RadioChanges(NodeChanges):
         elif packet.target_boot_id != boot.boot_id:
             self._send_packet(device, neighbor, b"")
         if packet.data and not is_stale and boot.peer_boot_ids[neighbor] == packet.source_boot_id:
-            self._extend_chain(device, boot.exchange.receive_message(neighbor, packet.data))
+            self._extend_chain(
+                device, boot.exchange.receive_message(neighbor, packet.data, self._now)
+            )
         self._send_device_messages(device)
 
     def _send_device_messages(self, device: int) -> None:

@@ -55,9 +55,13 @@ class RegionOperator:
     def __init__(self, plan: SimulationPlan) -> None:
         self.placement = plan.placement
         self.nodes = sorted(set(plan.placement.device_nodes.tolist()))
-        self.signer = ChangeSigner(plan.placement, plan.options.change_batch_seconds)
         # The devices that exist, and those that were replaced.
         self.device_count = len(plan.placement.device_ids)
+        self.signer = ChangeSigner(
+            plan.placement,
+            plan.options.change_batch_seconds,
+            plan.options.profile.radio is not None,
+        )
         self.revoked_devices = BitMap()
         self.new_indexes = count(len(plan.placement.device_ids))
         # The current device at each site whose first device was replaced.
@@ -278,10 +282,10 @@ class Simulation:
 
     def _publish_replacements(self, operator: RegionOperator) -> None:
         """Each new device brings the changes, and the operator posts them to the first node."""
-        indexes = operator.signer.sign_replacements()
+        directories = operator.signer.sign_replacements()
         changes = operator.signer.signed_changes.copy()
-        for index in indexes:
-            self._send_event(
-                self.time, operator.enrollments[index].node, PostChanges(changes, index)
-            )
-        self._send_event(self.time, operator.nodes[0], PostChanges(changes))
+        for index, signed_bodies in directories.items():
+            post = PostChanges(changes, index, signed_bodies)
+            self._send_event(self.time, operator.enrollments[index].node, post)
+        own_bodies = [bodies[0] for bodies in directories.values() if bodies]
+        self._send_event(self.time, operator.nodes[0], PostChanges(changes, None, own_bodies))

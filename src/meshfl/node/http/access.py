@@ -38,7 +38,7 @@ class Role(Enum):
 
 def get_allowed_roles(method: str, path: str) -> tuple[Role, ...]:
     if method == "POST":
-        return (Role.READ,) if path == CHANGES_PATH else (Role.WRITE,)
+        return (Role.READ,) if path.startswith(CHANGES_PATH) else (Role.WRITE,)
     if path in ("/healthz", "/readyz"):
         return tuple(Role)
     return (Role.METRICS, Role.READ) if path == "/metrics" else (Role.READ,)

@@ -1,5 +1,6 @@
 """The requests that read and deliver signed changes."""
 
+import asyncio
 import sys
 from typing import Annotated
 
@@ -7,6 +8,7 @@ from aiohttp import web
 from msgspec import Meta, Struct, msgpack
 
 from meshfl.client import schema
+from meshfl.client.enrollments import ENROLLMENTS_PATH, PAGE_BYTES, SEARCH_PATH, EnrollmentSearch
 from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH
 from meshfl.errors import InputError, StorageError
 from meshfl.node.agreed_settings import select_shared_settings
@@ -29,6 +31,8 @@ class ChangeHandlers:
         return [
             web.get(CHANGE_LOG_PATH, self._get_changes),
             web.post(CHANGES_PATH, self._post_changes),
+            web.post(ENROLLMENTS_PATH, self._post_enrollments),
+            web.post(SEARCH_PATH, self._search_enrollments),
         ]
 
     async def _get_changes(self, request: web.Request) -> web.Response:
@@ -42,7 +46,7 @@ class ChangeHandlers:
         revocations = () if query.start else changes.branch_revocations.values()
         config = self._node.config
         roster = self._node.host.newest_epoch.roster
-        revoked_count = sum(map(roster.__contains__, changes.revoked_devices))
+        revoked_count = changes.revoked_devices.intersection_cardinality(roster)
         page = schema.ChangePage(
             fleet_id=config.settings.fleet_id,
             authority_hash=hash_certificate(self._node.credentials.authority_pem),
@@ -77,6 +81,29 @@ class ChangeHandlers:
                 "another change has that sequence number, because another copy of the state "
                 "directory issued it; run `meshfl device publish`"
             )
+        return await self._build_receipt()
+
+    async def _post_enrollments(self, request: web.Request) -> web.Response:
+        node = self._node
+        async with self._body_reader.read_body(request) as body:
+            for signed_body in decode_body(body, list[bytes], "a list of base64 strings"):
+                if not node.changes.enrollments.add_posted_body(signed_body, node.get_roster()):
+                    raise InputError("this node lacks the change of an enrollment; post that first")
+                await node.driver.request_gate.wait_for_turn()
+        node.transport.change_driver.schedule_messages()
+        return await self._build_receipt()
+
+    async def _search_enrollments(self, request: web.Request) -> web.Response:
+        async with self._body_reader.read_body(request) as body:
+            search = decode_body(body, EnrollmentSearch, "a search for enrollments")
+        driver, now = self._node.transport.change_driver, asyncio.get_running_loop().time()
+        signed_bodies = driver.exchange.poll_search(
+            search.token, search.query, search.start, PAGE_BYTES, now
+        )
+        driver.schedule_messages()
+        return build_json(signed_bodies)
+
+    async def _build_receipt(self) -> web.Response:
         if not await self._node.store_changes():
             raise StorageError("the changes were not stored: the disk is full or failing")
         return build_json(schema.ChangeReceipt(self._node.changes.change_count))

@@ -1,4 +1,4 @@
-"""A node's signed changes. They stay on disk, since enrolling 400,000 devices takes 56 MB."""
+"""A node's signed changes and enrollment bodies. They stay on disk, since they can take many MB."""
 
 import asyncio
 import mmap
@@ -12,8 +12,11 @@ from msgspec import MsgspecError, msgpack
 from meshfl.errors import CorruptStoreError, InputError
 from meshfl.node.branch_revocations import BranchRevocation, decode_branch_revocation
 from meshfl.node.change_chain import ChangeChain
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import list_chain_hashes
-from meshfl.node.config import CHANGES_FILE, read_provisioning_header
+from meshfl.node.config import CHANGES_FILE, ENROLLMENTS_FILE, decode_file, read_provisioning_header
+from meshfl.node.credentials import Credentials
+from meshfl.node.enrollment_store import decode_row
 from meshfl.node.heap import trim_heap
 from meshfl.protocol.store import Store
 from meshfl.storage.store import SqliteStore, UnavailableStoreError
@@ -21,8 +24,28 @@ from meshfl.storage.store_writer import StoreWriter
 
 CHANGE_KEY_PREFIX = b"node/change/"
 BRANCH_REVOCATION_KEY_PREFIX = b"node/branch-revocation/"
+ENROLLMENT_KEY_PREFIX = b"node/enrollment/"
 # Handling a change takes buffers of about 10 times its size. Releasing them takes a few ms.
 MIN_RELEASED_BYTES = 100_000
+
+
+class StoredEnrollments:
+    """Implements meshfl.node.enrollment_store.EnrollmentRows."""
+
+    def __init__(self, store: SqliteStore, unstored: dict[bytes, bytes | None]) -> None:
+        self._store, self._unstored = store, unstored
+
+    def __getitem__(self, index: int) -> bytes:
+        key = ENROLLMENT_KEY_PREFIX + index.to_bytes(4)
+        if (row := self._unstored.get(key) or self._store.read_value(key)) is None:
+            raise CorruptStoreError(f"{self._store.path} has lost the enrollment of index {index}")
+        return row
+
+    def __setitem__(self, index: int, row: bytes | None) -> None:
+        self._unstored[ENROLLMENT_KEY_PREFIX + index.to_bytes(4)] = row
+
+    def __delitem__(self, index: int) -> None:
+        self[index] = None
 
 
 class ChangeStore:
@@ -59,12 +82,23 @@ class ChangeStore:
     def add_branch_revocation(self, revocation: BranchRevocation) -> None:
         self._unstored |= build_revocation_rows([revocation])
 
-    def load_chain(self, chain: ChangeChain, config_path: Path) -> None:
+    def create_log(self, credentials: Credentials, node: str) -> ChangeLog:
+        """Return an empty log that uses this store."""
+        devices, rows = (
+            credentials.certificate.devices,
+            StoredEnrollments(self._store, self._unstored),
+        )
+        return ChangeLog(credentials.verify_signature, node, self, devices, rows)
+
+    def load_chain(self, chain: ChangeLog, config_path: Path) -> None:
         """Fill the empty `chain`, which uses this store. Raise ProtocolError for a bad change."""
         for signed_change in self.load_changes(config_path):
             chain.add_change(signed_change)
         for revocation in read_branch_revocations(self._store):
             chain.add_branch_revocation(revocation)
+        for key, row in self._store.scan_prefix(ENROLLMENT_KEY_PREFIX):
+            chain.enrollments.load_row(int.from_bytes(key[len(ENROLLMENT_KEY_PREFIX) :]), row)
+        add_provisioned_enrollments(chain, config_path)
 
     def load_changes(self, config_path: Path) -> Iterator[bytes]:
         """Yield the stored and the provisioned changes, for the caller to verify and append."""
@@ -76,7 +110,7 @@ class ChangeStore:
                 yield bytes(provisioned[sequence])
                 with suppress(UnavailableStoreError):
                     self._store.write_batch(self._unstored)
-                    self._unstored = {}
+                    self._unstored.clear()
             else:
                 return
 
@@ -122,6 +156,18 @@ def read_provisioned_changes(config_path: Path) -> Sequence[bytes | memoryview]:
         return msgpack.decode(content, type=list[memoryview])
     except (OSError, ValueError, MsgspecError) as error:
         raise InputError(f"cannot read {path}: {error}; restore it") from None
+
+
+def add_provisioned_enrollments(chain: ChangeLog, config_path: Path) -> None:
+    """Add the bodies that named the node when it was provisioned."""
+    if (path := config_path.with_name(ENROLLMENTS_FILE)).exists():
+        for signed_body in decode_file(path, msgpack.Decoder(list[bytes]).decode):
+            chain.enrollments.add_body(signed_body)
+
+
+def read_stored_enrollments(store: Store) -> Iterator[bytes]:
+    """Yield the signed bodies."""
+    return (decode_row(row)[1] for _, row in store.scan_prefix(ENROLLMENT_KEY_PREFIX))
 
 
 def is_directory_discarded(chain: ChangeChain, config_path: Path) -> bool:

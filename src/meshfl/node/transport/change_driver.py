@@ -6,9 +6,11 @@ import math
 from collections.abc import Callable, Container, Hashable
 from typing import Generic, Protocol, TypeVar
 
-from meshfl.node.change_chain import ChangeChain
+from meshfl.node.change_log import ChangeLog
+from meshfl.node.config import parse_node_number
 from meshfl.node.credentials import NodeCertificate
-from meshfl.node.transport.change_exchange import ChangeExchange
+from meshfl.node.enrollment_store import Holder, build_holder
+from meshfl.node.transport.enrollment_exchange import EnrollmentExchange
 
 logger = logging.getLogger(__name__)
 
@@ -28,18 +30,24 @@ def describe_conflict(subject: str) -> str:
     )
 
 
+def _get_holder(session: PeerSession) -> Holder:
+    return build_holder(parse_node_number(session.certificate.name), session.certificate.devices)
+
+
 class ChangeDriver(Generic[SessionType]):
     """Create it inside a running event loop."""
 
     def __init__(
         self,
-        chain: ChangeChain,
+        chain: ChangeLog,
         max_message_bytes: int,
         receive_change: Callable[[bytes], None],
         send_message: Callable[[SessionType, bytes], None],
     ) -> None:
         """`receive_change` verifies a change, and adds it to `chain`."""
-        self.exchange: ChangeExchange[SessionType] = ChangeExchange(chain, max_message_bytes)
+        self.exchange = EnrollmentExchange[SessionType](
+            chain.enrollments, max_message_bytes, _get_holder
+        )
         self._chain, self._receive_change, self._send_message = chain, receive_change, send_message
         # By node name, the term of its conflict. An entry outlives the session that revealed it.
         self._conflict_terms: dict[str, int] = {}
@@ -56,14 +64,14 @@ class ChangeDriver(Generic[SessionType]):
     def receive_message(self, session: SessionType, message: bytes) -> None:
         """On ProtocolError, close `session`."""
         self.schedule_messages()
-        for signed_change in self.exchange.receive_message(session, message):
+        for signed_change in self.exchange.receive_message(session, message, self._loop.time()):
             self._receive_change(signed_change)
         if session in self.exchange.peers:
             self._update_conflict(session)
         self.send_messages()
 
-    def reset_backoff(self, session: SessionType) -> None:
-        if self.exchange.reset_backoff(session, self._loop.time()):
+    def reset_backoff(self, session: SessionType, change_count: int) -> None:
+        if self.exchange.reset_backoff(session, self._loop.time(), change_count):
             self.schedule_messages()
 
     def schedule_messages(self, delay_seconds: float = 0.0) -> None:

@@ -3,7 +3,8 @@
 A *peer* is one session with one boot of a node. Its messages may be lost, repeated or reordered.
 
 1. Each side repeats its `Claim`, which describes its chain, until the other acknowledges it. An
-   empty chain needs none, so a fleet without changes sends nothing.
+   empty chain needs none, so a fleet without changes sends nothing. On a session outside the tree,
+   a new claim waits until the peer asks, which it does if other traffic shows that it is behind.
 2. A side whose hash differs from a claimed one adds that position to its own claim. The two claims
    thus step back to the first change that differs, and both sides know of the conflict.
 3. A side that is behind, or has a lower term, requests one chunk at a time from one peer.
@@ -15,7 +16,7 @@ reply. Nothing is sent once all claims are acknowledged and no peer is ahead.
 """
 
 import math
-from collections.abc import Container, Hashable
+from collections.abc import Callable, Container, Hashable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -71,6 +72,9 @@ class PeerState:
     sent_claim: Claim = EMPTY_CLAIM
     sent_revision: int = 0
     is_reply_due: bool = False
+    # Whether a new claim waits for the peer's next message, and whether that has just come.
+    is_claim_deferred: bool = False
+    is_heard: bool = True
     pending_request: Request | None = None
     status_timer: RetryTimer = field(default_factory=RetryTimer)
     request_timer: RetryTimer = field(default_factory=RetryTimer)
@@ -103,6 +107,8 @@ class ChangeExchange(Generic[PeerKey]):
     def __init__(self, chain: ChangeChain, max_message_bytes: int) -> None:
         self.peers: dict[PeerKey, PeerState] = {}
         self.chain = chain
+        # Whether a peer gets each new claim at once. Without it, all do.
+        self.is_tree_peer: Callable[[PeerKey], bool] | None = None
         self._chunk_bytes = max_message_bytes - CHUNK_OVERHEAD_BYTES
         self._download: Download[PeerKey] | None = None
         # By the number of changes before a conflict, the head whose revocations were shared.
@@ -130,10 +136,17 @@ class ChangeExchange(Generic[PeerKey]):
         if self._download and self._download.source == key:
             self._download = None
 
-    def reset_backoff(self, key: PeerKey, now: float) -> bool:
-        """Call this for other traffic from the peer. Return whether a deadline became earlier."""
-        peer, deadline, is_earlier = self.peers[key], now + RETRY_SECONDS, False
-        for timer in peer.list_timers():
+    def reset_backoff(self, key: PeerKey, now: float, change_count: int = 0) -> bool:
+        """Call this for other traffic from the peer. Return whether a deadline became earlier.
+
+        `change_count` is the length of the peer's chain, if that traffic states it.
+        """
+        peer, deadline = self.peers[key], now + RETRY_SECONDS
+        is_earlier = peer.is_claim_deferred and self._is_claim_needed(key)
+        is_behind = change_count > max(peer.claim.change_count, self.chain.change_count)
+        if is_behind and peer.status_timer.deadline == math.inf:
+            peer.status_timer, is_earlier = RetryTimer(deadline), True
+        for timer in self._list_timers(key):
             if deadline < timer.deadline < math.inf:
                 timer.deadline, is_earlier = deadline, True
         return is_earlier
@@ -160,10 +173,14 @@ class ChangeExchange(Generic[PeerKey]):
         identity_count = min(claim.identity_count, self.chain.identity_count)
         return identity_count > (conflict or 0) and self._find_mismatch(claim) is not None
 
-    def receive_message(self, key: PeerKey, data: bytes) -> list[bytes]:
+    def receive_message(self, key: PeerKey, data: bytes, now: float = 0.0) -> list[bytes]:
         """Return the changes to add to the chain. On ProtocolError, close the session."""
+        self.peers[key].is_heard = True
+        return self._handle_message(key, decode_exchange_message(data), now)
+
+    def _handle_message(self, key: PeerKey, message: ExchangeMessage, now: float) -> list[bytes]:
         peer = self.peers[key]
-        match message := decode_exchange_message(data):
+        match message:
             case Status():
                 return self._receive_status(peer, message)
             case Request():
@@ -183,7 +200,7 @@ class ChangeExchange(Generic[PeerKey]):
         messages: list[tuple[PeerKey, ExchangeMessage | None]] = []
         self._share_conflicting_revocations()
         for key, peer in self.peers.items():
-            messages.append((key, self._take_status(peer, now, key in pushed_keys)))
+            messages.append((key, self._take_status(key, now, key in pushed_keys)))
             messages.append((key, self._take_chunk(peer)))
             messages.append((key, self._take_revocation_request(peer, now)))
             messages.append((key, self._take_revocation_chunk(peer)))
@@ -193,6 +210,15 @@ class ChangeExchange(Generic[PeerKey]):
                 timer.start_attempt(now)
                 messages.append((download.source, download.request))
         return [(key, encode_exchange_message(message)) for key, message in messages if message]
+
+    def _list_timers(self, key: PeerKey) -> tuple[RetryTimer, ...]:
+        return self.peers[key].list_timers()
+
+    def _is_claim_needed(self, key: PeerKey) -> bool:
+        peer = self.peers[key]
+        if self.is_tree_peer is None or peer.is_heard or peer.visible_count is not None:
+            return True
+        return self.is_tree_peer(key)
 
     def _share_conflicting_revocations(self) -> None:
         for key, peer in self.peers.items():
@@ -231,7 +257,8 @@ class ChangeExchange(Generic[PeerKey]):
             return [change]
         return []
 
-    def _take_status(self, peer: PeerState, now: float, is_pushed: bool) -> Status | None:
+    def _take_status(self, key: PeerKey, now: float, is_pushed: bool) -> Status | None:
+        peer = self.peers[key]
         chain, count, newest_change = self.chain, self._get_visible_count(peer), b""
         claim = Claim(
             chain.term,
@@ -242,7 +269,9 @@ class ChangeExchange(Generic[PeerKey]):
             len(chain.branch_revocations),
             chain.branch_digest,
         )
-        if claim != peer.sent_claim:
+        peer.is_claim_deferred = claim != peer.sent_claim and not self._is_claim_needed(key)
+        peer.is_heard = False
+        if claim != peer.sent_claim and not peer.is_claim_deferred:
             if is_pushed and peer.claim.change_count < count:
                 newest_change = chain.signed_changes[count - 1]
             peer.sent_claim, peer.status_timer = claim, RetryTimer(now)
@@ -251,7 +280,7 @@ class ChangeExchange(Generic[PeerKey]):
         if peer.status_timer.deadline > now:
             return Status(peer.revision) if is_reply_due else None
         peer.status_timer.start_attempt(now)
-        return Status(peer.revision, peer.sent_revision, claim, newest_change)
+        return Status(peer.revision, peer.sent_revision, peer.sent_claim, newest_change)
 
     def _take_chunk(self, peer: PeerState) -> Chunk | None:
         chain, request, peer.pending_request = self.chain, peer.pending_request, None

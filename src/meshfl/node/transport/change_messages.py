@@ -1,4 +1,4 @@
-"""The messages of meshfl.node.transport.change_exchange."""
+"""The messages of meshfl.node.transport.change_exchange and enrollment_exchange."""
 
 from typing import Annotated
 
@@ -6,11 +6,15 @@ from msgspec import Meta, MsgspecError, msgpack
 
 from meshfl.errors import ProtocolError
 from meshfl.node.changes import CHAIN_HASH_BYTES
+from meshfl.node.enrollment_store import HolderList
 from meshfl.protocol.wire import Count, WireStruct
 
 # Upper bounds of what the encoding adds to a Chunk, and to each of its parts.
 CHUNK_OVERHEAD_BYTES = 56
 PART_OVERHEAD_BYTES = 5
+# The same for a Delivery.
+DELIVERY_OVERHEAD_BYTES = 80
+SEARCH_SECONDS = 3600
 
 ChainHash = Annotated[bytes, Meta(max_length=CHAIN_HASH_BYTES)]
 
@@ -77,7 +81,41 @@ class RevocationChunk(WireStruct, frozen=True, tag=4):
     is_truncated: bool = False
 
 
-ExchangeMessage = Status | Request | Chunk | RevocationRequest | RevocationChunk
+class Offer(WireStruct, frozen=True, tag=5):
+    """Gives the list of holders of some enrollments, with or without their bodies."""
+
+    serial: Count
+    holder_list: HolderList
+    # From encode_set: the device indexes of those without.
+    indexes: bytes
+    bodies: list[bytes]
+
+
+class Search(WireStruct, frozen=True, tag=6):
+    serial: Count
+    number: Count
+    # From encode_set: device indexes.
+    query: bytes
+    # The remaining time.
+    seconds: Annotated[int, Meta(ge=0, le=SEARCH_SECONDS)] = 0
+
+
+class SearchResult(WireStruct, frozen=True, tag=7):
+    serial: Count
+    number: Count
+    bodies: list[bytes]
+
+
+class Receipt(WireStruct, frozen=True, tag=8):
+    serial: Count
+    # From encode_set: those `indexes` of an Offer whose bodies the sender must hold, but lacks.
+    missing: bytes = b""
+
+
+Delivery = Offer | Search | SearchResult
+ExchangeMessage = (
+    Status | Request | Chunk | RevocationRequest | RevocationChunk | Delivery | Receipt
+)
 
 encode_exchange_message = msgpack.Encoder().encode
 _DECODER: msgpack.Decoder[ExchangeMessage] = msgpack.Decoder(ExchangeMessage)

@@ -145,7 +145,7 @@ class FieldTransport(Transport):
         listener: LinkListener,
         initial_devices: Mapping[str, tuple[int, int]],
     ) -> None:
-        """`initial_devices` holds the index range that `init` placed on each peer."""
+        """`initial_devices` holds the index range that the certificate of each peer grants."""
         super().__init__(config, credentials, changes, listener)
         self._initial_devices = initial_devices
         self._terms = WIRE_FORMAT_VERSION, select_shared_settings(config.settings)
@@ -307,7 +307,7 @@ class FieldTransport(Transport):
             elif kind == RecordKind.DUPLICATE and name in self._addresses:
                 self.duplicates.receive_payload(session, payload)
             elif kind == RecordKind.HOST:
-                self.change_driver.reset_backoff(session)
+                self.change_driver.reset_backoff(session, change_count)
                 if not self._may_share_identities(session, change_count):
                     self._receive_frame(session, change_count, payload)
         except ProtocolError as error:

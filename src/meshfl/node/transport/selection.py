@@ -29,16 +29,17 @@ def create_transport(
     changes: ChangeLog,
     listener: LinkListener,
 ) -> Transport:
+    peer_devices, path = provisioning.peer_devices, credentials.directory / PEER_DEVICES_FILE
+    if peer_devices is None and path.exists():
+        peer_devices = read_peer_devices(path)
+    changes.provisioned_devices, changes.foreign_nodes = peer_devices or {}, config.border_peers
     if config.transport is TransportName.STREAM:
         return StreamTransport(config, credentials, changes, listener)
-    peer_devices = provisioning.peer_devices
     if peer_devices is None:
-        if not (path := credentials.directory / PEER_DEVICES_FILE).exists():
-            raise InputError(
-                f'transport = "{config.transport}" needs {path} in a node directory of release '
-                "0.1.0; run `meshfl upgrade`, which creates that file"
-            )
-        peer_devices = read_peer_devices(path)
+        raise InputError(
+            f'transport = "{config.transport}" needs {path} in a node directory of release '
+            "0.1.0; run `meshfl upgrade`, which creates that file"
+        )
     # Imported here because pyOpenSSL takes 11 MB.
     from meshfl.node.transport.field import FieldTransport
 
