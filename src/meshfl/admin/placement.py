@@ -61,6 +61,8 @@ class Placement:
     uplinks: Integers
     # Likewise; see plan_cluster_uplinks. The rows are empty in a fleet without cluster trees.
     cluster_uplinks: Integers
+    # By node, the nodes of other regions that its border links lead to.
+    border_nodes: Mapping[int, list[int]] = field(default_factory=dict)
     # By device identifier.
     weather_zones: Mapping[str, str] = field(default_factory=dict)
 

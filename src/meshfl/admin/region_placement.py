@@ -88,6 +88,10 @@ def place_regions(
     names = tuple(mesh.name for mesh in meshes)
     regions = [Region(m.name, names, len(m.device_ids)) if m.name else ONLY_REGION for m in meshes]
     borders = _list_borders(division, placements)
+    border_nodes: dict[int, list[int]] = {}
+    for node, foreign_node in np.unique(np.concatenate(borders)[:, [0, 4]], axis=0).tolist():
+        border_nodes.setdefault(node, []).append(foreign_node)
+    placements = [replace(placement, border_nodes=border_nodes) for placement in placements]
     return list(map(PlacedRegion, regions, meshes, region_nodes, placements, borders))
 
 
@@ -122,6 +126,7 @@ def join_placements(regions: Sequence[PlacedRegion]) -> Placement:
         neighbor_indexes=join_indexes("neighbor_indexes"),
         uplinks=join_indexes("uplinks"),
         cluster_uplinks=join_indexes("cluster_uplinks"),
+        border_nodes=placements[0].border_nodes,
     )
 
 

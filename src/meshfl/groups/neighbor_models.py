@@ -48,25 +48,24 @@ class NeighborModels:
         self, epoch: Epoch, regions: Sequence[str], averaging_interval: int
     ) -> Iterator[tuple[str, ModelQuery]]:
         """Yield at most one query for each of `regions`, after the commit of `epoch`."""
-        clusters = [
-            (entry, None if entry.group_id in self._young_ids else group_id)
-            for entry, group_id in zip(
-                list_own_entries(epoch.partition),
-                list_group_ids(epoch.partition, epoch.record.catalog),
-                strict=True,
-            )
-            if (averaging_interval or entry.group_id in self._young_ids)
-            and self._backoffs[entry.group_id].due_number <= epoch.number
-        ]
-        clusters.sort(key=lambda cluster: self._backoffs[cluster[0].group_id].due_number)
-        for region, (entry, group_id) in zip(regions, clusters, strict=False):
-            backoff = self._backoffs[entry.group_id]
-            interval = averaging_interval if group_id else YOUNG_QUERY_INTERVAL
-            if group_id or entry.group_id in self._models:
+        queries = []
+        group_ids = list_group_ids(epoch.partition, epoch.record.catalog)
+        for entry, group_id in zip(list_own_entries(epoch.partition), group_ids, strict=True):
+            if entry.group_id in self._young_ids:
+                queries.append(ModelQuery(entry, None))
+            elif 0 < averaging_interval <= epoch.get_head(entry.group_id).round:
+                queries.append(ModelQuery(entry, group_id))
+        queries.sort(key=lambda query: self._backoffs[query.cluster.group_id].due_number)
+        for region, query in zip(regions, queries, strict=False):
+            backoff = self._backoffs[cluster_id := query.cluster.group_id]
+            if backoff.due_number > epoch.number:
+                return
+            interval = averaging_interval if query.group_id else YOUNG_QUERY_INTERVAL
+            if query.group_id or cluster_id in self._models:
                 backoff.delay = interval
             backoff.record_attempt(epoch.number, interval)
-            self._queried_regions[entry.group_id] = region
-            yield region, ModelQuery(entry, group_id)
+            self._queried_regions[cluster_id] = region
+            yield region, query
 
     def answer_query(self, region: str, query: ModelQuery, head: Epoch) -> ModelOffer | None:
         if region in self._answered_regions or not head.partition:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from meshfl.admin.placement import Coordinates, Integers, Placement, Topology
 from meshfl.protocol.draws import draw_integer
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.readings.link_survey import NO_SURVEY, LinkSurvey
 from meshfl.simulator.profiles import RadioProfile
 
@@ -156,7 +157,16 @@ class Channel:
 
     def _read_link(self, source: int, target: int) -> tuple[float, float]:
         first, second = self._sites.get(source, source), self._sites.get(target, target)
+        if first >= MAX_DEVICE_COUNT:
+            first, second = second, first
         placement, qualities = self._placement, self._qualities
-        link = placement.neighbor_offsets[first] + placement.get_neighbors(first).index(second)
+        neighbors, link = placement.get_neighbors(first), placement.neighbor_offsets[first]
+        if second < MAX_DEVICE_COUNT:
+            link += neighbors.index(second)
+        elif neighbors:
+            # A border link has the quality of one of the device's other links.
+            link += second % len(neighbors)
+        else:
+            return 1.0, 0.0
         attempt_loss = float(qualities.losses[link]) ** (1 / MAC_ATTEMPT_COUNT)
         return 1 - attempt_loss, float(qualities.outage_shares[link])

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from random import Random
 
 from meshfl.admin.placement import Placement, format_node_name
+from meshfl.host.border_router import compute_address
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.simulator.events import ChangePacket, Disconnect, Event, Frame, RadioCharges
 from meshfl.simulator.profiles import LinkProfile
 
@@ -13,8 +15,9 @@ from meshfl.simulator.profiles import LinkProfile
 class Peer:
     node: int
     name: str
-    # The indexes that the peer may speak for.
+    # The indexes that the peer may speak for. In another region, its devices' addresses.
     devices: range | frozenset[int]
+    is_foreign: bool = False
     connection_id: int | None = None
     last_arrival_time: float = 0.0
     # None unless a cut blocks the way to the peer.
@@ -34,6 +37,9 @@ class Connections:
             peer: Peer(peer, format_node_name(peer), placement.node_ranges[peer])
             for peer in placement.get_peer_nodes(node)
         }
+        for peer in placement.border_nodes.get(node, ()):
+            start = compute_address(name := format_node_name(peer), 0)
+            self.peers[peer] = Peer(peer, name, range(start, start + MAX_DEVICE_COUNT), True)
         self.boot_count = 0
         self.placement = placement
         self.initial_device_count = len(placement.device_ids)
@@ -46,14 +52,20 @@ class Connections:
     def send_charges(self, charges: list[tuple[int, float, int]], time: float) -> None:
         """Pass each of `Radios.remote_charges` to its device's node, unless a cut blocks that."""
         for peer in self.peers.values():
-            own_charges = [charge for charge in charges if charge[0] in peer.devices]
+            own_charges = [
+                (c[0] % MAX_DEVICE_COUNT, c[1], c[2]) for c in charges if c[0] in peer.devices
+            ]
             if own_charges and peer.blocked_frames is None:
                 arrival_time = time + self._profile.hop_seconds
                 self._send_event(arrival_time, peer.node, RadioCharges(own_charges))
 
     def send_change_packet(self, packet: ChangePacket, time: float) -> None:
         for peer in self.peers.values():
-            if packet.target in peer.devices and peer.blocked_frames is None:
+            if (
+                packet.target in peer.devices
+                and peer.blocked_frames is None
+                and not peer.is_foreign
+            ):
                 self._send_event(time + self._profile.hop_seconds, peer.node, packet)
 
     def send_frame(

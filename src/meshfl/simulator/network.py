@@ -33,7 +33,10 @@ class Network:
         self._profile = profile
         self._random = Random(f"{seed}/network")
         self._send_event = send_event
-        self._peers = [placement.get_peer_nodes(n) for n in range(len(placement.node_ranges))]
+        self._peers = [
+            placement.get_peer_nodes(node) + placement.border_nodes.get(node, [])
+            for node in range(len(placement.node_ranges))
+        ]
         self._responsive_nodes: set[int] = set()
         self._blocked_pairs: frozenset[tuple[int, int]] = frozenset()
         self._connection_ids: dict[Pair, int] = {}

@@ -241,6 +241,7 @@ class SimulatedNode:
             seed=seed,
             hop_seconds=self._plan.options.profile.estimated_hop_seconds,
             field_links=field_links,
+            border_links=self._plan.list_border_links(self.number),
             revoked_devices=self._revoked_devices,
             incarnations=dict.fromkeys(self._specs, 1) if self._incarnation else None,
             region=self._plan.region,

@@ -203,7 +203,7 @@ class SimulatedProcess:
         peers = self._connections.peers
         match event:
             case Frame() if event.connection_id == peers[source].connection_id:
-                if type(self._changes) is StreamChanges:
+                if type(self._changes) is StreamChanges and not peers[source].is_foreign:
                     self._changes.receive_frame(source, event, self._now)
                 if event.target_boot_count is None:
                     self.host.receive_frame(peers[source].name, event.data, self._now)
@@ -233,10 +233,10 @@ class SimulatedProcess:
                 self._changes.request_roster_update(self._now)
 
     def _set_connection(self, peer: Peer, connection_id: int | None) -> None:
-        if peer.connection_id is not None:
+        if peer.connection_id is not None and not peer.is_foreign:
             self.host.disconnect_peer(peer.name, self._now)
         peer.connection_id = connection_id
-        if connection_id is not None:
+        if connection_id is not None and not peer.is_foreign:
             self.host.connect_peer(peer.name, peer.devices, self._now)
 
     def _set_conditions(self, conditions: NodeConditions, time: float) -> None:
