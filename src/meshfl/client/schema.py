@@ -220,6 +220,8 @@ class ClusterInfo(Struct, frozen=True):
     failed_round_count: int = 0
     # The part of `member_count` that serves the head, but does not count toward the majority.
     learner_count: int = 0
+    # Equal for the clusters of one kind of load in all connected regions.
+    group_id: str = ""
 
 
 class ProblemDevice(Struct, frozen=True):

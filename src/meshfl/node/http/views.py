@@ -12,6 +12,7 @@ from pyroaring import BitMap
 
 from meshfl.client import schema
 from meshfl.clustering.partition import decode_partition, decode_record, has_former_clusters
+from meshfl.groups.catalog import list_group_ids
 from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.node.accuracy_history import describe_accuracy
@@ -142,6 +143,7 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
     effective = filter(None, map(policy.get_rollback, epoch.cluster_indexes))
     rollbacks = {r.cluster_id: schema.RollbackInfo(r.version, r.state) for r in effective}
     member_counts = count_serving_members(epoch)
+    group_ids = list_group_ids(epoch.partition, epoch.record.catalog)
     clusters = [
         schema.ClusterInfo(
             **describe_version(entry.head),
@@ -152,8 +154,11 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
             rollback=rollbacks.get(entry.head.cluster_id),
             failed_round_count=entry.failure_count,
             learner_count=len(decode_indexes(entry.learners)),
+            group_id=group_id,
         )
-        for entry, member_count in zip(epoch.record.clusters, member_counts, strict=True)
+        for entry, member_count, group_id in zip(
+            epoch.record.clusters, member_counts, group_ids, strict=True
+        )
     ]
     certificates = [
         msgspec.to_builtins(certificate) | {"epoch": decode_record(epoch.partition).estimate_epoch}
