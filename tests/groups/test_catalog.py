@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from meshfl.clustering.adoption import adopt_cluster, build_adoption_rule, plan_around_adopted
 from meshfl.clustering.assignment import assign_cluster
 from meshfl.clustering.centroids import compute_centroids, measure_centroid_distances
-from meshfl.clustering.encoding import DIMENSION, decode_signatures
+from meshfl.clustering.encoding import DIMENSION, RESOLUTION, decode_signatures, encode_signatures
 from meshfl.clustering.partition import decode_partition, decode_record, plan_partition
+from meshfl.clustering.renewal import plan_renewal
 from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.groups import catalog as catalog_module
 from meshfl.groups.catalog import list_group_ids, merge_entries
@@ -133,3 +134,18 @@ def test_an_adopted_cluster_outlasts_surveys_until_one_finds_its_kind():
     found = plan_around_adopted(summarize_kinds(0, 1, 2, 3), changed, [0] * 4, [])
     assert sorted(decode_partition(found).cluster_ids) == ["c1", "c2", "c4", "c5"]
     assert decode_record(found).adopted_numbers == ()
+
+
+@pytest.mark.parametrize(("shift", "is_renewed"), [(0.2, False), (0.8, True)])
+def test_a_partition_that_still_fits_is_renewed_once_a_centroid_has_moved(shift, is_renewed):
+    partition, pool = build_partition("c", 0, 1), compute_signature_pool()
+    points = decode_signatures(pool[0] + pool[1]) / RESOLUTION
+    points[: len(pool[0]), 0] += shift
+    signatures = enumerate(encode_signatures(points))
+    summary = merge_summaries([summarize_signature(s, str(i), 1) for i, s in signatures])
+    assert plan_around_adopted(summary, partition, [0, 0], []) is None
+    renewed = plan_renewal(summary, partition, [0, 0], [])
+    assert (renewed is not None) == is_renewed
+    if renewed:
+        assert sorted(decode_partition(renewed).cluster_ids) == ["c1", "c2"]
+        assert plan_renewal(summary, renewed, [0, 0], []) is None

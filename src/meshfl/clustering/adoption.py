@@ -77,23 +77,27 @@ def adopt_cluster(
 
 
 def plan_around_adopted(
-    summary: bytes, previous: bytes, silent_counts: Sequence[int], locked: Collection[int]
+    summary: bytes,
+    previous: bytes,
+    silent_counts: Sequence[int],
+    locked: Collection[int],
+    *,
+    is_forced: bool = False,
 ) -> bytes | None:
     """Return the result of plan_repartition for the other clusters, plus the adopted ones."""
     old = decode_record(previous)
     adopted = [i for i, number in enumerate(old.cluster_numbers) if number in old.adopted_numbers]
     hidden = [index for index in adopted if index not in locked]
-    others = [index for index in range(len(old.cluster_numbers)) if index not in hidden]
-    if not (hidden and others):
-        planned = plan_repartition(summary, previous, silent_counts, locked)
+    if len(hidden) == len(old.cluster_numbers):
         hidden = []
-    else:
-        planned = plan_repartition(
-            summary,
-            msgpack.encode(select_clusters(old, others)),
-            [silent_counts[index] for index in others],
-            [others.index(index) for index in locked],
-        )
+    others = [index for index in range(len(old.cluster_numbers)) if index not in hidden]
+    planned = plan_repartition(
+        summary,
+        msgpack.encode(select_clusters(old, others)),
+        [silent_counts[index] for index in others],
+        [others.index(index) for index in locked],
+        is_forced=is_forced,
+    )
     if planned is None or not adopted:
         return planned
     locked_numbers = tuple(old.cluster_numbers[index] for index in adopted if index in locked)

@@ -24,7 +24,12 @@ from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 
 def plan_repartition(
-    summary: bytes, previous: bytes, silent_counts: Sequence[int], locked: Collection[int]
+    summary: bytes,
+    previous: bytes,
+    silent_counts: Sequence[int],
+    locked: Collection[int],
+    *,
+    is_forced: bool = False,
 ) -> bytes | None:
     """Return the partition that replaces `previous`, or None if that stays.
 
@@ -35,7 +40,9 @@ def plan_repartition(
     present = [index for index in range(len(old.cluster_numbers)) if index not in locked]
     if not present:
         return None
-    planned = plan_partition(summary, msgpack.encode(select_clusters(old, present)))
+    planned = plan_partition(
+        summary, msgpack.encode(select_clusters(old, present)), is_forced=is_forced
+    )
     if planned is None:
         return _confirm_landmarks(old, locked)
     new = decode_record(planned)

@@ -106,8 +106,13 @@ def rename_clusters(partition: bytes, prefix: str) -> bytes:
     return msgpack.encode(structs.replace(decode_record(partition), prefix=prefix))
 
 
-def plan_partition(summary: bytes, previous: bytes | None, region_prefix: str = "") -> bytes | None:
-    """Return a partition for `summary`, or None if it has under 3 devices or `previous` fits it."""
+def plan_partition(
+    summary: bytes, previous: bytes | None, region_prefix: str = "", *, is_forced: bool = False
+) -> bytes | None:
+    """Return a partition for `summary`, or None if it has under 3 devices or `previous` fits it.
+
+    With `is_forced`, a `previous` that fits is replaced too.
+    """
     survey = decode_summary(summary)
     if len(survey.sample) + survey.others.counts.sum() < MIN_MEMBER_COUNT:
         return None
@@ -126,10 +131,14 @@ def plan_partition(summary: bytes, previous: bytes | None, region_prefix: str = 
         if record.is_continuum
         else parameters.MAX_OUTLIER_SHARE
     )
-    if outlier_share <= max_share and (
-        _is_nearly_diagonal(overlaps)
-        # Hysteresis changes the order of joins, which must not by itself replace a partition.
-        or _is_nearly_diagonal(_count_overlaps(old, *choose_landmarks(survey)))
+    if (
+        not is_forced
+        and outlier_share <= max_share
+        and (
+            _is_nearly_diagonal(overlaps)
+            # Hysteresis changes the order of joins, which must not by itself replace a partition.
+            or _is_nearly_diagonal(_count_overlaps(old, *choose_landmarks(survey)))
+        )
     ):
         return None
     # An identifier stays with the members that still fit its landmarks. Outliers only break ties.

@@ -14,6 +14,7 @@ from pyroaring import AbstractBitMap
 from meshfl.clustering.adoption import plan_around_adopted
 from meshfl.clustering.carry_over import keep_clusters
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
+from meshfl.clustering.renewal import plan_renewal
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally
 from meshfl.membership.choices import decode_vote_sets
@@ -234,7 +235,9 @@ def _plan_next_partition(
             silent_counts.append(entry.max_member_count)
         else:
             silent_counts.append(max(0, entry.member_count - surveyed_counts.get(index, 0)))
-    return plan_around_adopted(summary, record.partition, silent_counts, locked)
+    arguments = summary, record.partition, silent_counts, locked
+    partition = plan_around_adopted(*arguments)
+    return plan_renewal(*arguments) if partition is None and head.record.catalog else partition
 
 
 def _restart_chains(entries: tuple[ClusterEntry, ...], renamed: bytes) -> tuple[ClusterEntry, ...]:
