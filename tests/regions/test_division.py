@@ -101,6 +101,12 @@ def test_an_invalid_column_is_refused(tmp_path, get_region, message):
         divide_fleet(fleet)
 
 
+@pytest.mark.parametrize(("name", "expected"), [("a", "a"), ("aa", "c")])
+def test_a_small_island_waits_in_its_declared_region_or_else_the_nearest(tmp_path, name, expected):
+    fleet, towns = write_towns(tmp_path, [3, 3, 3, 1], (), lambda town, _: [*"abc", name][town])
+    assert towns[3][0] in map_members(divide_fleet(fleet))[expected]
+
+
 def test_cluster_prefixes_are_distinct_and_plain():
     names = ("a", "a-b", "a b", "a_b", "../a", "\u5317", "\u5357")
     assert len({Region(name, names).cluster_prefix for name in names}) == len(names)

@@ -7,6 +7,7 @@ import pytest
 from meshfl import api
 from meshfl.errors import MeshflError
 from meshfl.launcher.fault_commands import BlockPeers
+from meshfl.node.addresses import allocate_ports
 from meshfl.node.options import ExitCode
 from tests.regions.support import write_towns
 from tests.support.commands import run_command, run_json
@@ -165,3 +166,61 @@ def test_up_applies_faults_in_every_region(tmp_path):
     histories = [(tmp_path / f"state/node-{node}/history.jsonl").read_text() for node in (0, 5)]
     assert [history.count('"type":"start"') for history in histories] == [2, 2]
     assert run_json("verify", tmp_path / "state")["status"] == "passed"
+
+
+@pytest.mark.parametrize("transport", ["stream", "dtls"])
+def test_a_signed_border_link_carries_requests_and_follows_a_replacement(create_towns, transport):
+    fleet = create_towns([3, 3], 6, transport=transport)
+    fleet.start_all()
+    foreign = fleet.get_client(1).enter_region("b")
+    fleet.run_command("link", "add", fleet.towns[0][0], fleet.towns[1][0])
+    assert wait_until(foreign.get_fleet).region == "b"
+    fleet.run_command(
+        "device", "replace", fleet.towns[1][0], "--address", f"127.0.0.1:{allocate_ports(1)[0]}"
+    )
+    assert fleet.wait_for_exit(3) == ExitCode.REVOKED
+    fleet.start_node(3)
+    fleet.wait_for_new_version(3, 4, 5)
+    assert wait_until(foreign.get_fleet).region == "b"
+
+
+def test_an_enrolled_node_trains_in_its_region(create_towns):
+    fleet = create_towns([3, 3], 2)
+    fleet.start_all()
+    fleet.run_command("device", "enroll", "d0000006", "--neighbors", fleet.towns[1][0])
+    nodes = fleet.list_nodes("b")
+    fleet.start_node(nodes[-1])
+    fleet.wait_for_new_version(*nodes)
+    assert [region["roster_size"] for region in get_status(fleet)["regions"]] == [3, 4]
+    assert "An epoch has committed" in fleet.run_command("device", "revoke", "d0000006")
+
+
+def test_fleet_start_starts_the_regions_that_wait(create_towns):
+    fleet = create_towns([3, 6], 9)
+    for node in range(7):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(0, 1, 2)
+    wait_until(lambda: "meshfl fleet start" in fleet.get_client(3).list_devices()[0].reason)
+    path = fleet.directory / "installed.csv"
+    path.write_text("\n".join(["device_id", *fleet.towns[0], *fleet.towns[1][:4]]))
+    assert "In effect" in fleet.run_command("fleet", "start", "--installed", path)
+    fleet.wait_for_new_version(3, 4, 5, 6)
+
+
+def test_report_reads_the_archives_of_all_regions(tmp_path):
+    fleet, _ = write_towns(tmp_path / "fleet", [6, 4])
+    expected = api.run_fleet(fleet, tmp_path / "state", rounds=2, node_count=2)
+    for node in (0, 1):
+        directory = tmp_path / f"state/node-{node}"
+        arguments = "--history", directory / "history.jsonl", "--output", tmp_path / f"{node}.xz"
+        assert run_command("collect", directory / "node.toml", *arguments).exit_code == 0
+    result = run_command(
+        "report", fleet.path, *tmp_path.glob("*.xz"), "--report", tmp_path / "report.json"
+    )
+    assert "P1 to P4 hold: 10 devices" in result.output
+    actual = api.read_report(tmp_path / "report.json")
+    assert [(r.region, r.device_count, r.stalled) for r in actual.regions] == [
+        ("r1", 6, False),
+        ("r2", 4, False),
+    ]
+    assert (actual.clusters, actual.error) == (expected.clusters, expected.error)

@@ -191,12 +191,20 @@ def _assign_small_islands(
 
     # Without positions, devices.csv may still list neighbors together.
     points = np.arange(len(islands))[:, None] if positions is None else positions
+    first_rows = np.unique(islands, return_index=True)[1][islands]
+
+    def assign_nearest(is_assigned: Mask, is_candidate: Mask) -> None:
+        if is_assigned.any() and is_candidate.any():
+            nearest = KDTree(points[is_candidate]).query(points[first_rows[is_assigned]])[1]
+            row_regions[is_assigned] = row_regions[is_candidate][nearest]
+
+    assign_nearest(~is_attached, is_attached)
     if declared_names is not None:
         labels = np.unique(np.array(declared_names, object), return_inverse=True)[1]
-        points = np.column_stack([points, labels * 2.0 * (np.ptp(points) + 1)])
-    rows, first_rows = np.flatnonzero(~is_attached), np.unique(islands, return_index=True)[1]
-    nearest = KDTree(points[is_attached]).query(points[first_rows[islands[rows]]])[1]
-    row_regions[rows] = row_regions[is_attached][nearest]
+        for label in np.unique(labels[first_rows[~is_attached]]):
+            assign_nearest(
+                ~is_attached & (labels[first_rows] == label), is_attached & (labels == label)
+            )
 
 
 def _select_survey(survey: LinkSurvey, selection: Mask | Integers) -> LinkSurvey:

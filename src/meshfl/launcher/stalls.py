@@ -38,9 +38,16 @@ class StallReporter:
         if group is None:
             return
         text = f"{group.device_count:,} devices report {group.state}: {group.reason}"
-        insufficient_count = status.state_counts.get("insufficient_history")
-        if insufficient_count == fleet.observer.member_count and not self._awaits_readings:
-            raise InputError(f"{text}; supply more readings, or a larger --train-fraction")
+        observers = fleet.observer.list_regions()
+        for region, observer in zip(status.regions, observers, strict=False):
+            insufficient_count = region.state_counts.get("insufficient_history")
+            if insufficient_count == observer.member_count and not self._awaits_readings:
+                cause = (
+                    f"the region {region.region!r} has insufficient_history"
+                    if region.region
+                    else text
+                )
+                raise InputError(f"{cause}; supply more readings, or a larger --train-fraction")
         self._display.log_line(self._report_seconds, text)
 
     def _get_deadline_seconds(self) -> float:

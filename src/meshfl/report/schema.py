@@ -54,6 +54,16 @@ class LoadErrors(Struct, frozen=True):
     median_kw: LoadScores
 
 
+class RegionResult(Struct, frozen=True):
+    """The numbers are None for a region without a history."""
+
+    region: str
+    device_count: int | None
+    epoch: int | None
+    round: int | None
+    stalled: bool
+
+
 class Report(Struct, frozen=True):
     """The stable fields of a --report file."""
 
@@ -71,6 +81,8 @@ class Report(Struct, frozen=True):
     never_served_count: int = 0
     # None without a held-out range.
     load_error: LoadErrors | None = None
+    # Empty for a fleet of one region.
+    regions: list[RegionResult] = []
 
 
 def read_report(path: Path | str) -> Report:
