@@ -20,9 +20,8 @@ import numpy as np
 from msgspec import json
 from threadpoolctl import threadpool_limits
 
-from meshfl.device import choice
 from meshfl.faults.schedule import Outage, get_target_groups
-from meshfl.membership import planner, table_updates
+from meshfl.membership import membership
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator import region_campaign
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
@@ -31,15 +30,9 @@ from meshfl.simulator.light_fleet import compute_signature_pool
 PROGRESS_INTERVAL = 1000
 
 
-def limit_roll_calls(label_count, set_attribute=setattr):
-    """Make a small fleet fill its member table as a large one on field links does."""
-
-    def choose_range(head, _):
-        return table_updates.choose_roll_call_range(head, True) if label_count else None
-
-    set_attribute(table_updates, "FIELD_ROLL_CALL_COUNT", label_count)
-    set_attribute(planner, "choose_roll_call_range", choose_range)
-    set_attribute(choice, "is_choice_anonymous", lambda *_: True)
+def defer_first_count(set_attribute=setattr):
+    """Make a small fleet commit its first models before its first count, as a large one does."""
+    set_attribute(membership, "MAX_IMMEDIATE_LABEL_COUNT", 0)
 
 
 def get_case_options(arguments):
@@ -156,9 +149,7 @@ def main():
         "--aggregation-mode", choices=get_args(AggregationMode), default="shared-tree"
     )
     parser.add_argument(
-        "--roll-call-count",
-        type=int,
-        help="fill this many labels of the member table per epoch, as in a large fleet; 0 for none",
+        "--defer-count", action="store_true", help="count the members late, as a large fleet does"
     )
     parser.add_argument(
         "--partial-drift",
@@ -178,8 +169,8 @@ def main():
     threadpool_limits(1)
     if arguments.regions:
         region_campaign.SEED_STRIDE = 1
-    if arguments.roll_call_count is not None:
-        limit_roll_calls(arguments.roll_call_count)
+    if arguments.defer_count:
+        defer_first_count()
     passed = run_campaign(arguments) if arguments.seed is None else explain_seed(arguments)
     sys.exit(0 if passed else 1)
 

@@ -31,7 +31,6 @@ VARIANTS = {
     "few-candidates": {"mesh.reparenting.CANDIDATE_BATCH_SIZE": 1},
     # See journal/large-radio-fleets.md.
     "immediate-pushes": {"rounds.models.MAX_DEFERRED_HEIGHT": -1},
-    "short-roll-calls": {"clustering.table_updates.FIELD_ROLL_CALL_COUNT": 512},
     "no-commit-notices": {
         "device.wave_participant.WaveParticipant.spread_commit": lambda participant: None
     },

@@ -15,6 +15,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Devices that changed kind, and devices with part of a week](change-points.md)
 - [Three of 25 random uniform fleets got two clusters (two still do)](uniform-fleets.md)
 - [Exact member counts](member-counts.md)
+- [A complete member table, and first models without a choice wave](complete-member-table.md)
 - [Locked clusters and learners](locked-clusters.md)
 - [IFCA, DFCA and unclustered gossip learning](clustered-baselines.md)
 

@@ -100,7 +100,7 @@ Simulated, on the seeds with an operator and at most 60 devices:
 | `--late-signatures 0.3 --radio` | 70000 | 80 | 0 |
 | `--late-signatures 0.3 --roll-call-count 2` | 50000 | 400 | 2 |
 
-**Open.** Seeds 51287 and 51387 report `overcount`, and do so in release 0.4.0 too, with `--roll-call-count 2` alone. In the first, a node
+**Open until the [complete table](complete-member-table.md).** Seeds 51287 and 51387 report `overcount`, and do so in release 0.4.0 too, with `--roll-call-count 2` alone. In the first, a node
 answers a choice wave anonymously, restarts, and answers again by index. Two of its devices then count twice. The count is too high, never too low.
 The root sees that a device answered twice, but not which cluster its anonymous answer named, so it cannot subtract it. Repeating the wave would not
 end under churn. If the second boot stayed silent, it would join by its index and count twice one epoch later. `tests/clustering/test_repeated_choices.py` shows the bug.

@@ -8,8 +8,7 @@ from pyroaring import BitMap
 from meshfl.admin.recovery import _restrict_member_table, build_first_epoch
 from meshfl.clustering.assignment import assign_cluster
 from meshfl.clustering.partition import decode_partition, plan_partition
-from meshfl.membership.member_counts import Attendance, MemberCounter
-from meshfl.membership.member_entries import plan_members
+from meshfl.membership.member_entries import Attendance, plan_members
 from meshfl.membership.membership import Membership
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, encode_indexes
@@ -37,8 +36,8 @@ def test_a_frozen_cluster_keeps_a_drifted_member(is_lost):
     assert membership.cluster_id == frozen_id
     answered_counts = {index: entry.member_count for index, entry in enumerate(entries)}
     joiners = {frozen_index: BitMap([0])} if is_lost else {}
-    attendance = Attendance(BitMap(range(200)), roster, answered_counts, {}, joiners, {})
-    entries, table = plan_members(epoch, attendance, MemberCounter(), policy)
+    attendance = Attendance(BitMap(range(200)), roster, answered_counts, joiners)
+    entries, table = plan_members(epoch, attendance, policy)
     epoch = build_epoch(6, range(200), partition, entries, policy=policy, member_table=table)
     membership.apply_rule(epoch)
     assert membership.get_recorded_cluster(epoch) == frozen_id

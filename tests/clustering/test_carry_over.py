@@ -57,7 +57,7 @@ def test_a_survey_that_omits_all_signatures_causes_no_repartition(previous):
     assert list_surveyed_signatures(previous, cluster_ids, signatures) == []
     head = build_head(previous, cluster_ids)
     record = ProposeRecord(head.roster, previous, head.record.clusters, head.record.policy)
-    builder = MembershipPlanner(has_field_links=False)
+    builder = MembershipPlanner()
     assert builder.plan_new_partition(head, record, CollectAnswer(), 420, ()) is None
     assert (
         plan_repartition(summarize_fleet(draw_groups(0, 0, 1)), previous, [300, 100, 19], {0, 1})

@@ -2,8 +2,13 @@ import numpy as np
 import pytest
 from msgspec import msgpack
 
-from meshfl.membership.table_updates import FIELD_ROLL_CALL_COUNT
-from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN, compress_table, expand_table
+from meshfl.protocol.member_table import (
+    SELF_ASSIGNED,
+    UNCOUNTED,
+    UNKNOWN,
+    compress_table,
+    expand_table,
+)
 
 DEVICE_COUNT = 400_000
 UNFILLED = bytes([UNKNOWN]) * DEVICE_COUNT
@@ -15,16 +20,16 @@ def draw_table(seed, length=DEVICE_COUNT):
 
 FILLED = draw_table(0)
 HALF_FILLED = FILLED[:200_000] + UNFILLED[200_000:]
-NEXT_COUNT = 200_000 + FIELD_ROLL_CALL_COUNT
+NEXT_COUNT = 200_000 + 1024
 
 
 @pytest.mark.parametrize(
     ("table", "base", "max_bytes"),
     [
         pytest.param(UNFILLED, b"", 20, id="first"),
-        pytest.param(FILLED[:NEXT_COUNT] + UNFILLED[NEXT_COUNT:], HALF_FILLED, 400, id="roll_call"),
+        pytest.param(FILLED[:NEXT_COUNT] + UNFILLED[NEXT_COUNT:], HALF_FILLED, 400, id="reports"),
         pytest.param(bytes([UNCOUNTED]) + FILLED[1:] + bytes([2]), FILLED, 30, id="replacement"),
-        pytest.param(UNFILLED, FILLED, 500, id="repartition"),
+        pytest.param(bytes([SELF_ASSIGNED]) * DEVICE_COUNT, b"", 500, id="bootstrap"),
         pytest.param(FILLED, b"", 130_000, id="whole"),
         pytest.param(FILLED, draw_table(1), 130_000, id="unrelated_base"),
         pytest.param(b"", FILLED, 20, id="empty"),

@@ -14,7 +14,7 @@ from meshfl.device.tasks.voting import CensusTask
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.membership.join_retry import JoinRelay
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.history import Commit, Serve, WaveEnd
+from meshfl.protocol.history import Serve, WaveEnd
 from meshfl.protocol.round_messages import FreshnessReply
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
@@ -143,8 +143,8 @@ def test_a_cluster_that_regains_its_majority_does_not_wait_for_the_interval(monk
         isolated = {i for i, status in statuses.items() if status.serving.cluster_id == cluster_id}
         drop_packets(monkeypatch, lambda link: len(link & isolated) == 1)
         simulation.run_for(1100)
-        # The root is isolated too. Its successor runs a round at once, and one after 900 s.
-        assert list_served_rounds(simulation) == {3, 5}
+        paused_round, newest_round = sorted(list_served_rounds(simulation))
+        assert paused_round == 3 < newest_round
         monkeypatch.undo()
         wait_until_served(simulation, 4, 400)
 
@@ -232,10 +232,10 @@ def test_a_first_survey_keeps_an_answer_whose_link_fails_as_it_is_sent(monkeypat
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     assert failed_links
     kinds = [wave.kind for wave in waves if wave.reply_count > 1]
-    assert kinds[:3] == ["collect", "choice", "propose"]
+    assert kinds[:2] == ["collect", "propose"]
 
 
-def test_the_choice_wave_replaces_the_markers_that_many_devices_have_lost(monkeypatch):
+def test_devices_that_lose_their_first_markers_serve_the_first_version(monkeypatch):
     plan, receive_message = plan_line(160), Device.receive_message
     leaves = list_leaves(plan)
 
@@ -243,14 +243,14 @@ def test_the_choice_wave_replaces_the_markers_that_many_devices_have_lost(monkey
         is_lost = isinstance(message, FreshnessReply) and isinstance(
             device.participant.task, CollectTask
         )
-        if not (is_lost and device.port.index in leaves):
+        if not (is_lost and device.port.index in leaves and not device.get_head().number):
             receive_message(device, source, message)
 
     monkeypatch.setattr(Device, "receive_message", drop_first_markers)
     with Simulation(plan) as simulation:
         wait_until_served(simulation, 1, 200)
-    commits = [entry for entry in simulation.entries if isinstance(entry.event, Commit)]
-    assert sum(len(c.devices) for c in commits if c.event.epoch == 1 and c.event.cluster_id) == 160
+    serves = [entry for entry in simulation.entries if isinstance(entry.event, Serve)]
+    assert sum(len(entry.devices) for entry in serves if entry.event.version == 2) == 160
 
 
 def measure_retry_share(monkeypatch, seed):

@@ -3,7 +3,7 @@ from unittest.mock import patch
 
 import pytest
 
-from benchmarks.fault_campaign import limit_roll_calls
+from benchmarks.fault_campaign import defer_first_count
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation
 from meshfl.simulator.directives import has_directives
@@ -16,11 +16,26 @@ FAILED_SEEDS = [
 ]
 # These failed with other options; see journal/fault-campaign.md and journal/member-counts.md.
 FAILED_RADIO_SEEDS = [71, 92, 302, 471, 585]
-FAILED_SEEDS_BY_ROLL_CALL_COUNT = {
-    0: [65, 98, 105, 175, 214, 259, 317, 420, 469, 485, 502, 511, 543, 591, 610, 761, 875, 984],
-    16: [502, 610, 875],
-    1024: [875],
-}
+UNLABELED_SEEDS = [
+    65,
+    98,
+    105,
+    175,
+    214,
+    259,
+    317,
+    420,
+    469,
+    485,
+    502,
+    511,
+    543,
+    591,
+    610,
+    761,
+    875,
+    984,
+]
 
 
 @pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), *FAILED_SEEDS}))
@@ -56,12 +71,9 @@ def test_promises_hold_and_the_fleet_recovers_on_radio(seed):
     assert result.saved_version_count > 0
 
 
-@pytest.mark.parametrize(
-    ("label_count", "seed"),
-    [(count, seed) for count, seeds in FAILED_SEEDS_BY_ROLL_CALL_COUNT.items() for seed in seeds],
-)
-def test_promises_hold_while_the_member_table_fills(label_count, seed, monkeypatch):
-    limit_roll_calls(label_count, monkeypatch.setattr)
+@pytest.mark.parametrize("seed", [*range(1, 25), *UNLABELED_SEEDS])
+def test_promises_hold_if_the_first_count_follows_the_first_models(seed, monkeypatch):
+    defer_first_count(monkeypatch.setattr)
     assert run_seed(seed).failures == []
 
 

@@ -38,7 +38,7 @@ def test_a_cluster_without_its_majority_survives_random_faults(seed):
 
 def test_a_repartition_that_deletes_an_absent_cluster_is_found(monkeypatch):
     monkeypatch.setattr(
-        "meshfl.membership.planner.plan_repartition",
+        "meshfl.membership.planner.plan_around_adopted",
         lambda summary, previous, *_: plan_partition(summary, previous),
     )
     assert any("deleted_cluster" in dict(list_failures(seed)) for seed in SEEDS)

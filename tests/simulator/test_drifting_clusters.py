@@ -52,9 +52,7 @@ def test_a_frozen_or_absent_cluster_is_split_only_after_it_resumes(monkeypatch, 
     check_promises(simulation)
 
 
-@pytest.mark.parametrize("is_anonymous", [False, True])
-def test_a_cluster_that_drifts_as_a_whole_keeps_its_identifier(monkeypatch, is_anonymous):
-    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+def test_a_cluster_that_drifts_as_a_whole_keeps_its_identifier(monkeypatch):
     points = np.vstack([draw_points(31, 0, deviation=0.02), draw_points(9, 1, deviation=0.02)])
     signatures = list(encode_signatures(points))
     report_changes = control_signatures(monkeypatch, signatures)
@@ -71,12 +69,8 @@ def test_a_cluster_that_drifts_as_a_whole_keeps_its_identifier(monkeypatch, is_a
     check_promises(simulation)
 
 
-@pytest.mark.parametrize("is_anonymous", [False, True])
 @pytest.mark.parametrize("is_frozen", [False, True])
-def test_a_locked_cluster_keeps_members_that_are_nearer_to_new_landmarks(
-    monkeypatch, is_frozen, is_anonymous
-):
-    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+def test_a_locked_cluster_keeps_members_that_are_nearer_to_new_landmarks(monkeypatch, is_frozen):
     points = np.vstack([draw_points(40, 0, deviation=0.02), draw_points(13, 1, deviation=0.02)])
     signatures = list(encode_signatures(points))
     report_changes = control_signatures(monkeypatch, signatures)
@@ -139,13 +133,11 @@ def test_a_first_signature_moves_a_device_in_a_frozen_fleet(monkeypatch):
     check_promises(simulation)
 
 
-@pytest.mark.parametrize("is_anonymous", [False, True])
 @pytest.mark.parametrize("is_frozen", [False, True])
 @pytest.mark.parametrize("stopped_count", [0, 15])
 def test_a_resumed_cluster_with_stale_landmarks_keeps_its_members(
-    monkeypatch, stopped_count, is_frozen, is_anonymous
+    monkeypatch, stopped_count, is_frozen
 ):
-    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
     points = np.vstack([draw_points(40, 0, deviation=0.02), draw_points(13, 1, deviation=0.02)])
     signatures = list(encode_signatures(points))
     report_changes = control_signatures(monkeypatch, signatures)
@@ -178,12 +170,8 @@ def test_a_resumed_cluster_with_stale_landmarks_keeps_its_members(
     check_promises(simulation)
 
 
-@pytest.mark.parametrize("is_anonymous", [False, True])
 @pytest.mark.parametrize("is_frozen", [False, True])
-def test_members_move_again_once_a_survey_confirms_stale_landmarks(
-    monkeypatch, is_frozen, is_anonymous
-):
-    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+def test_members_move_again_once_a_survey_confirms_stale_landmarks(monkeypatch, is_frozen):
     signatures = list(draw_groups(40, 13))
     report_changes = control_signatures(monkeypatch, signatures)
     monitor = DriftMonitor()
@@ -211,12 +199,8 @@ def test_members_move_again_once_a_survey_confirms_stale_landmarks(
     check_promises(simulation)
 
 
-@pytest.mark.parametrize("is_anonymous", [False, True])
 @pytest.mark.parametrize("is_frozen", [False, True])
-def test_a_locked_cluster_gets_only_the_new_members_that_fit_it(
-    monkeypatch, is_frozen, is_anonymous
-):
-    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+def test_a_locked_cluster_gets_only_the_new_members_that_fit_it(monkeypatch, is_frozen):
     new_points = draw_points(12, 1) + 2 * draw_points(12, 2, deviation=0)
     signatures = [*draw_groups(50, 11), *encode_signatures(new_points)]
     control_signatures(monkeypatch, signatures)

@@ -166,9 +166,7 @@ def test_a_majority_of_two_members_admits_a_third(monkeypatch):
     check_promises(simulation)
 
 
-@pytest.mark.parametrize("is_anonymous", [False, True])
-def test_a_member_is_provisional_until_its_signature_selects_its_cluster(monkeypatch, is_anonymous):
-    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+def test_a_member_is_provisional_until_its_signature_selects_its_cluster(monkeypatch):
     final = list(draw_groups(24, 12))
     signatures = [None, None, *final[2:]]
     report_changes = control_signatures(monkeypatch, signatures)

@@ -6,14 +6,12 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from benchmarks.fault_campaign import limit_roll_calls
-from meshfl.clustering.partition import decode_partition
+from benchmarks.fault_campaign import defer_first_count
 from meshfl.faults.actions import SetDeviceRunning
-from meshfl.membership.choices import apply_choices
+from meshfl.membership.bootstrap import plan_first_members
 from meshfl.membership.member_entries import count_serving_members
-from meshfl.protocol.history import Decide, Serve
+from meshfl.protocol.history import Decide, Propose, Serve
 from meshfl.protocol.member_table import UNKNOWN
-from meshfl.simulator.campaign import run_seed
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (
@@ -22,6 +20,7 @@ from tests.support.simulated_fleet import (
     get_cluster_entry,
     get_newest_epoch,
     group_members,
+    remove_labels,
     set_running,
     start_simulation,
 )
@@ -82,8 +81,7 @@ def test_a_revocation_lowers_the_count_at_once_while_other_devices_are_silent():
         assert get_cluster_entry(simulation, cluster_id).member_count == len(members) - 5
 
 
-def test_the_table_names_each_devices_cluster_after_moves_and_a_repartition(monkeypatch):
-    limit_roll_calls(50, monkeypatch.setattr)
+def test_the_table_names_each_devices_cluster_after_moves_and_a_repartition():
     with start_simulation(LightFleet(200, 4, 5, drift_epoch=8)) as simulation:
         simulation.run_for(2)
         first_partition = get_newest_epoch(simulation).partition
@@ -94,32 +92,35 @@ def test_the_table_names_each_devices_cluster_after_moves_and_a_repartition(monk
         assert list(epoch.member_table) == labels
 
 
-def test_silent_devices_do_not_block_the_roll_call_of_higher_indexes(monkeypatch):
-    limit_roll_calls(20, monkeypatch.setattr)
-    with start_simulation(LightFleet(200, 4, 1)) as simulation:
-        simulation.run_for(0.001)
-        assert simulation.run_until(lambda: get_newest_epoch(simulation).partition, 60)
-        set_running(simulation, list(range(40)), False)
-        simulation.run_for(30)
-        assert UNKNOWN not in get_newest_epoch(simulation).member_table[40:]
+def test_an_upgrade_labels_all_connected_members_in_one_epoch(monkeypatch):
+    with start_simulation(LightFleet(200, 4, 3)) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(4)
+        expected, table = get_member_counts(simulation), get_newest_epoch(simulation).member_table
+        unlabeled = remove_labels(simulation, monkeypatch, range(200))
+        set_running(simulation, list(range(200)), False)
+        set_running(simulation, list(range(40, 200)), True)
+        assert simulation.run_until(lambda: get_newest_epoch(simulation) != unlabeled, 60)
+        assert get_newest_epoch(simulation).member_table == bytes([UNKNOWN] * 40) + table[40:]
+        for first_index in (40, 60, 80):
+            simulation.run_for(4)
+            replace_disks(simulation, list(range(first_index, first_index + 20)))
+            assert get_member_counts(simulation) == expected
+        set_running(simulation, list(range(40)), True)
+        simulation.run_for(8)
+        assert get_newest_epoch(simulation).member_table == table
+    assert not check.violations
+    check_promises(simulation)
 
 
-@pytest.mark.parametrize("seed", range(1, 25))
-def test_fault_schedules_pass_before_the_roll_call_reaches_any_device(seed, monkeypatch):
-    limit_roll_calls(0, monkeypatch.setattr)
-    assert run_seed(seed).failures == []
-
-
-def test_a_fleet_on_field_links_fills_its_table_in_steps_and_then_counts_exactly(monkeypatch):
-    limit_roll_calls(10, monkeypatch.setattr)
+def test_a_large_fleet_on_field_links_serves_first_and_then_counts_exactly(monkeypatch):
+    defer_first_count(monkeypatch.setattr)
     fleet = LightFleet(60, 6, 2, round_interval_seconds=300)
     with start_simulation(fleet, "wisun-150") as simulation:
-        unknown_counts = {}
-        for _ in range(400):
-            simulation.run_for(5)
-            epoch = get_newest_epoch(simulation)
-            unknown_counts[epoch.number] = epoch.member_table.count(UNKNOWN)
-        assert {60, 50, 40, 30, 20, 10, 0} == set(unknown_counts.values())
+        simulation.run_for(600)
+        records = [e.event for e in simulation.entries if isinstance(e.event, Propose)]
+        assert [record.is_bootstrapping for record in records[:3]] == [True, True, False]
+        assert {head.round for head in records[1].heads} == {1}
         expected = count_running_members(simulation)
         set_running(simulation, list(range(50, 60)), False)
         for first_index in (0, 10, 20):
@@ -181,18 +182,18 @@ def find_violations_with_partial_drift():
     return check.violations
 
 
-@pytest.mark.parametrize("is_anonymous", [False, True])
-def test_no_count_is_too_low_with_signatures_between_clusters(is_anonymous, monkeypatch):
-    if is_anonymous:
-        limit_roll_calls(0, monkeypatch.setattr)
+@pytest.mark.parametrize("is_deferred", [False, True])
+def test_no_count_is_too_low_with_signatures_between_clusters(is_deferred, monkeypatch):
+    if is_deferred:
+        defer_first_count(monkeypatch.setattr)
     assert not find_violations_with_partial_drift()
 
 
 def test_the_minority_check_finds_an_estimate_that_is_too_low(monkeypatch):
-    def apply_estimate(record, head, partition, choices):
-        estimates = dict(enumerate(decode_partition(partition).member_counts))
-        return apply_choices(record, head, partition, structs.replace(choices, counts=estimates))
+    def keep_estimates(head, attendance):
+        entries, table = plan_first_members(head, attendance)
+        pairs = zip(entries, head.record.clusters, strict=True)
+        return tuple(structs.replace(e, member_count=old.member_count) for e, old in pairs), table
 
-    limit_roll_calls(0, monkeypatch.setattr)
-    monkeypatch.setattr("meshfl.device.choice.apply_choices", apply_estimate)
+    monkeypatch.setattr("meshfl.membership.planner.plan_first_members", keep_estimates)
     assert find_violations_with_partial_drift().keys() == {"undercount"}

@@ -1,13 +1,10 @@
 """The roster and the member counts fall only against evidence."""
 
-import pytest
-from pyroaring import BitMap
+from msgspec.structs import replace
 
-from benchmarks.fault_campaign import limit_roll_calls
 from meshfl.faults.actions import ReplaceDevice
-from meshfl.membership.member_counts import MemberCounter
+from meshfl.membership.member_entries import plan_members
 from meshfl.protocol.history import Choose
-from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.minorities import MinorityCheck
@@ -19,19 +16,12 @@ from tests.support.simulated_fleet import (
     get_cluster_entry,
     get_newest_epoch,
     group_members,
+    remove_labels,
     set_running,
     start_simulation,
 )
 
 HOUR = 3600
-
-
-@pytest.fixture(autouse=True, params=[True, False])
-def has_member_table(request, monkeypatch):
-    """A large fleet on field links takes many epochs to fill its member table."""
-    if not request.param:
-        limit_roll_calls(0, monkeypatch.setattr)
-    return request.param
 
 
 def test_an_absent_cluster_survives_a_repartition():
@@ -168,13 +158,14 @@ def test_the_minority_check_finds_counts_that_follow_silence(monkeypatch):
 
 
 def seed_counts_that_follow_silence(monkeypatch):
-    def count_answers(counter, head, attendance):
-        return [attendance.answered_counts[index] for index in range(len(head.record.clusters))]
+    def count_answers(head, *arguments):
+        entries, table = plan_members(head, *arguments)
+        return tuple(
+            replace(entry, member_count=entry.answered_count, previous_count=former.member_count)
+            for entry, former in zip(entries, head.record.clusters, strict=True)
+        ), table
 
-    monkeypatch.setattr(MemberCounter, "count_members", count_answers)
-    # A table without labels neither raises nor limits those counts.
-    unlabeled = {UNKNOWN: BitMap(range(1000))}
-    monkeypatch.setattr("meshfl.membership.member_entries.group_by_label", lambda table: unlabeled)
+    monkeypatch.setattr("meshfl.membership.planner.plan_members", count_answers)
 
 
 def test_the_minority_check_follows_absent_members_through_a_rename(monkeypatch):
@@ -212,16 +203,15 @@ def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monke
     assert check.violations.keys() == {"cluster_minority"}
 
 
-def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(
-    has_member_table, monkeypatch
+def test_an_unlabeled_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(
+    monkeypatch,
 ):
-    # As for a device that has missed more partitions than the newest one lists.
-    monkeypatch.setattr("meshfl.membership.membership.list_carried_partitions", lambda *_: [])
     with start_simulation(LightFleet(200, 20, 2, drift_epoch=8)) as simulation:
         simulation.run_for(2.5)
         host = simulation.get_hosts()[0]
         assert simulation.run_until(lambda: host.newest_epoch.number >= 8, 60)
         cut_off_nodes(simulation, [0])
+        remove_labels(simulation, monkeypatch, range(10))
         simulation.run_for(12)
         cut_off_nodes(simulation, [])
         waiting = []
@@ -229,8 +219,7 @@ def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(
             simulation.run_for(0.05)
             waiting += [s for s in simulation.get_statuses().values() if s.state == "recovering"]
         assert {status.state for status in simulation.get_statuses().values()} == {"training"}
-    # A table names the member's cluster, so the member need not wait to be counted.
-    assert waiting or has_member_table
+    assert waiting
     for status in waiting:
         assert "missed a repartition" in status.reason
         assert status.epoch >= status.serving.version

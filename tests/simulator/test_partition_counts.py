@@ -1,12 +1,13 @@
-"""The record of a new partition counts each device once, in the cluster that it then holds."""
+"""The first count, and that of a repartition, has each device once, in the cluster it holds."""
 
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.fault_campaign import limit_roll_calls
+from benchmarks.fault_campaign import defer_first_count
 from meshfl.device.device import Device
-from meshfl.membership.choices import apply_choices
+from meshfl.membership.bootstrap import add_first_partition
 from meshfl.membership.member_entries import count_serving_members
+from meshfl.membership.membership import is_count_deferred
 from meshfl.protocol.history import Save, WaveEnd
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import encode_indexes
@@ -24,10 +25,11 @@ from tests.support.simulated_fleet import (
 )
 
 
-@pytest.fixture(params=["labeled", "anonymous"], autouse=True)
-def choice_mode(request, monkeypatch):
-    if request.param == "anonymous":
-        limit_roll_calls(0, monkeypatch.setattr)
+@pytest.fixture(params=[False, True], autouse=True)
+def is_deferred(request, monkeypatch):
+    if request.param:
+        defer_first_count(monkeypatch.setattr)
+    return request.param
 
 
 def get_recorded_counts(simulation):
@@ -44,21 +46,58 @@ def run_until_partition(simulation, previous=b""):
     assert simulation.run_until(lambda: get_newest_epoch(simulation).partition != previous, 60)
 
 
-def test_a_node_that_dies_in_the_epoch_of_the_partition_pauses_no_cluster():
+def run_until_counted(simulation):
+    run_until_partition(simulation)
+    assert simulation.run_until(lambda: not get_newest_epoch(simulation).is_bootstrapping, 60)
+
+
+@pytest.mark.parametrize("epoch_number", [1, 2, 3])
+def test_a_node_that_dies_in_a_first_epoch_pauses_no_cluster(epoch_number):
     with start_simulation(LightFleet(600, 5, 6)) as simulation:
+        check, dead = MinorityCheck(simulation), list(range(480, 600))
         run_until_partition(simulation)
-        counts, dead = get_recorded_counts(simulation), list(range(480, 600))
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number == epoch_number, 60)
         set_running(simulation, dead, False)
         simulation.run_for(8)
-        assert get_recorded_counts(simulation) == counts
+        counts = get_recorded_counts(simulation)
+        assert sum(counts.values()) in (480, 600)
         assert {e.event.cluster_id for e in collect_entries(simulation, 2, Save)} == counts.keys()
         set_running(simulation, dead, True)
         simulation.run_for(5)
-        assert get_true_counts(simulation) == counts
+        assert get_true_counts(simulation) == get_recorded_counts(simulation)
+        assert sum(get_true_counts(simulation).values()) == 600
+    assert not check.violations
     check_promises(simulation)
 
 
-def test_the_first_record_counts_the_devices_without_a_signature(monkeypatch):
+def test_the_first_models_take_no_choice_wave():
+    with start_simulation(LightFleet(600, 5, 6)) as simulation:
+        run_until_counted(simulation)
+        simulation.run_for(3)
+        assert get_true_counts(simulation) == get_recorded_counts(simulation)
+    events = [entry.event for entry in simulation.entries]
+    assert "choice" not in {event.kind for event in events if isinstance(event, WaveEnd)}
+    assert {e.version for e in events if isinstance(e, Save) and e.round == 1} == {2}
+
+
+def test_a_device_that_restarts_during_the_first_count_is_counted_once():
+    with start_simulation(LightFleet(100, 5, 3), "wisun-150") as simulation:
+        run_until_partition(simulation)
+        assert simulation.run_until(lambda: not is_count_deferred(get_newest_epoch(simulation)), 60)
+        for index in range(99, 0, -1):
+            for is_running in (False, True):
+                set_running(simulation, [index], is_running)
+            simulation.run_for(0.5)
+            if not (epoch := get_newest_epoch(simulation)).is_bootstrapping:
+                break
+        counts = [entry.member_count for entry in epoch.record.clusters]
+        assert index < 99 and counts == list(map(epoch.member_table.count, range(len(counts))))
+        simulation.run_for(300)
+        assert get_true_counts(simulation) == get_recorded_counts(simulation)
+    check_promises(simulation)
+
+
+def test_the_first_count_includes_the_devices_without_a_signature(monkeypatch):
     compute_signatures = LightWorkload.compute_signatures
 
     def omit_signatures(workload, devices):
@@ -67,13 +106,13 @@ def test_the_first_record_counts_the_devices_without_a_signature(monkeypatch):
 
     monkeypatch.setattr(LightWorkload, "compute_signatures", omit_signatures)
     with start_simulation(LightFleet(90, 3, 2)) as simulation:
-        run_until_partition(simulation)
+        run_until_counted(simulation)
         entries = get_newest_epoch(simulation).record.clusters
         simulation.run_for(3)
         assert {e.head.cluster_id: e.member_count for e in entries} == get_true_counts(simulation)
 
 
-def test_devices_that_die_between_the_survey_and_their_choice_are_counted_once_they_return():
+def test_devices_that_die_after_the_survey_are_counted_once_they_return():
     with start_simulation(LightFleet(100, 5, 3)) as simulation:
         check, dead = MinorityCheck(simulation), list(range(85, 100))
 
@@ -83,7 +122,7 @@ def test_devices_that_die_between_the_survey_and_their_choice_are_counted_once_t
 
         assert simulation.run_until(is_surveyed, 60)
         set_running(simulation, dead, False)
-        run_until_partition(simulation)
+        run_until_counted(simulation)
         assert sum(get_recorded_counts(simulation).values()) == 85
         set_running(simulation, dead, True)
         simulation.run_for(8)
@@ -151,7 +190,7 @@ def test_a_partition_of_release_0_3_with_unsurveyed_devices_gets_exact_counts(mo
 
     def build_released_record(*arguments):
         """Release 0.3 left all devices unlabeled, and counted the surveyed ones in each cluster."""
-        record = apply_choices(*arguments)
+        record = add_first_partition(*arguments)
         return replace(
             record,
             clusters=tuple(
@@ -161,7 +200,7 @@ def test_a_partition_of_release_0_3_with_unsurveyed_devices_gets_exact_counts(mo
             member_table=bytes([UNKNOWN] * 100),
         )
 
-    monkeypatch.setattr("meshfl.device.choice.apply_choices", build_released_record)
+    monkeypatch.setattr("meshfl.membership.planner.add_first_partition", build_released_record)
     pool = compute_signature_pool()
     control_signatures(monkeypatch, [*pool[1][:10], *pool[0][:90]])
     with start_simulation(LightFleet(100, 1)) as simulation:

@@ -4,7 +4,9 @@ from collections import defaultdict
 
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.actions import SetCuts, SetDeviceRunning
+from meshfl.membership.member_entries import plan_members
 from meshfl.protocol.history import Decide
+from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightWorkload, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
@@ -83,3 +85,21 @@ def cut_off_nodes(simulation, side):
 def check_promises(simulation):
     verdict = verify_entries(simulation.entries, assume_complete=True)
     assert verdict.passed, verdict.format_text()
+
+
+def remove_labels(simulation, monkeypatch, indexes):
+    """Run until an epoch gives `indexes` the label UNKNOWN, as release 0.4 did; return it."""
+
+    def plan_unlabeled_members(*arguments):
+        entries, table = plan_members(*arguments)
+        return entries, bytes(UNKNOWN if i in indexes else label for i, label in enumerate(table))
+
+    with monkeypatch.context() as patch:
+        patch.setattr("meshfl.membership.planner.plan_members", plan_unlabeled_members)
+        assert simulation.run_until(
+            lambda: UNKNOWN in get_newest_epoch(simulation).member_table, 60
+        )
+        number = get_newest_epoch(simulation).number
+        # The next proposal spreads the commit.
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number > number, 60)
+    return get_newest_epoch(simulation)

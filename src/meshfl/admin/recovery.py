@@ -58,7 +58,7 @@ from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.errors import InputError
-from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, UNCOUNTED, UNKNOWN
+from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy, Rollback
 from meshfl.protocol.records import (
     ClusterEntry,
@@ -340,7 +340,7 @@ def _restrict_member_table(
     """
 
     def restrict_label(index: int, label: int) -> int:
-        if label >= UNCOUNTED or index in provisional:
+        if label >= SELF_ASSIGNED or index in provisional:
             return UNCOUNTED
         return label % FORMER_MEMBER_OFFSET + (0 if index in roster else FORMER_MEMBER_OFFSET)
 

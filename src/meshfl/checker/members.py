@@ -3,7 +3,7 @@
 A device whose cluster is unknown counts as an absent member of every cluster. No proposer can know
 of a device's move before a collect wave hears it, so until then it counts in both clusters.
 
-A device without a label in the member table cannot be subtracted from the cluster that counts it.
+After an upgrade, a device without a label cannot be subtracted from the cluster that counts it.
 So a count may have a surplus: one for each such device that joins a cluster, is revoked, or cannot
 report its former cluster in a repartition.
 """
@@ -39,7 +39,8 @@ def recount_members(
 ) -> Iterator[tuple[Propose, list[ClusterRecount], int]]:
     """Yield each record but the first, its clusters, and the highest valid sum of their counts.
 
-    A record has no clusters here if it has a new partition, or if its parent's history is lost.
+    A record has no clusters here if it has a new partition, if its parent is bootstrapping, or
+    if its parent's history is lost.
     """
     all_voters = evidence.merge_voters("confirmed")
     # By cluster number, so that absent members stay counted across a rename.
@@ -71,6 +72,8 @@ def recount_members(
         surplus += len(unlabeled & joining | (unlabeled - expand_ranges(record.roster)))
         if record.parent_hash != parent.epoch_hash:
             members, known, current, surplus = {}, BitMap(), {}, len(roster)
+        elif parent.is_bootstrapping:
+            members, known, current = {}, BitMap(), {}
         elif record.partition_hash != parent.partition_hash:
             # A device may be counted in a cluster that it chose and never commits.
             known -= evidence.choosers.get(record.partition_hash, assigned)
@@ -97,7 +100,8 @@ def _count_devices(record: Propose) -> int:
 
 
 def list_learners(record: Propose) -> BitMap:
-    return BitMap().union(*(decode_indexes(head.learners) for head in record.heads))
+    self_assigned = BitMap(() if record.is_bootstrapping else decode_indexes(record.self_assigned))
+    return self_assigned.union(*(decode_indexes(head.learners) for head in record.heads))
 
 
 def _list_joiners(record: Propose) -> BitMap:
@@ -113,7 +117,7 @@ def check_member_counts(evidence: Evidence, log: EpochLog, findings: Findings) -
         has_upper_bounds = has_upper_bounds and bool(record.unlabeled)
         has_upper_bounds |= is_earlier_release and not record.settings
         previous_bounds, bounds = bounds, {}
-        if is_earlier_release:
+        if is_earlier_release or record.is_bootstrapping:
             continue
         if has_upper_bounds:
             # Only a device without a label may count in every cluster.

@@ -12,27 +12,27 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.clustering.partition import decode_record, inherit_numbers
-from meshfl.membership.wire.reports import Move
 
 
 def correct_identifiers(
     planned: bytes,
     previous: bytes,
-    move_counts: Mapping[Move, int],
+    move_counts: Mapping[tuple[int, int], int],
     locked_indexes: Container[int],
 ) -> bytes | None:
     """Return `planned` with other identifiers, or None if it has the right ones.
 
+    `move_counts` holds the devices by their cluster indexes in `previous` and in `planned`.
     An inherited identifier is right if no former cluster supplies more members than its own, or if
     that is one of the `locked_indexes` of `previous`.
     """
     old, new = decode_record(previous), decode_record(planned)
     columns = range(len(new.cluster_numbers))
     overlaps = np.zeros((len(old.cluster_numbers), len(columns)))
-    for row, column in np.ndindex(overlaps.shape):
-        overlaps[row, column] = sum(
-            move_counts.get((row, column, flag), 0) for flag in (False, True)
-        )
+    for move, device_count in move_counts.items():
+        overlaps[move] = device_count
+    if not overlaps.any():
+        return None
     numbers, remaining = {}, overlaps.copy()
     for row, number in enumerate(old.cluster_numbers):
         if number in new.cluster_numbers:

@@ -42,9 +42,8 @@ class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     landmarks: bytes
     labels: Annotated[bytes, Meta(min_length=1, max_length=MAX_LANDMARK_COUNT)]
     radii: bytes
-    # See meshfl.membership.partition_ids. Releases up to 0.3.0 stored neither field.
+    # Only release 0.4 used these two fields.
     nonce: int = 0
-    # Identifiers of earlier partitions, each with the unlabeled devices that have not chosen since.
     carried: tuple[tuple[bytes, bytes], ...] = ()
     # The clusters that were locked in a repartition, and that no survey has included since.
     stale_numbers: tuple[int, ...] = ()
@@ -104,6 +103,10 @@ def decode_partition(partition: bytes) -> Partition:
 def rename_clusters(partition: bytes, prefix: str) -> bytes:
     """Give all present and future cluster identifiers `prefix`, keeping their order."""
     return msgpack.encode(structs.replace(decode_record(partition), prefix=prefix))
+
+
+def set_estimate_epoch(partition: bytes, epoch_number: int) -> bytes:
+    return msgpack.encode(structs.replace(decode_record(partition), estimate_epoch=epoch_number))
 
 
 def plan_partition(

@@ -16,10 +16,7 @@ def lacks_majority(entry: ClusterEntry) -> bool:
     return entry.answered_count is not None and entry.answered_count < required_count
 
 
-def may_regain_majority(parent: Epoch, epoch: Epoch) -> bool:
+def may_regain_majority(epoch: Epoch) -> bool:
     """Return whether the same answers may give a paused cluster its majority after `epoch`."""
-    paused = list(filter(lacks_majority, epoch.record.clusters))
-    # A revoked device without a label leaves its cluster's count one epoch after the roster.
-    if paused and not parent.roster <= epoch.roster:
-        return True
+    paused = filter(lacks_majority, epoch.record.clusters)
     return any(not lacks_majority(replace(entry, previous_count=0)) for entry in paused)

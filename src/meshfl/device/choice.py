@@ -1,4 +1,4 @@
-"""The root's part between a survey and the proposal of its partition: it counts the members."""
+"""The root's part between a survey and the proposal of a repartition: it counts the members."""
 
 from collections.abc import Callable
 
@@ -6,12 +6,11 @@ from pyroaring import AbstractBitMap
 
 from meshfl.clustering.inheritance import correct_identifiers
 from meshfl.consensus.events import ProposeRecord
+from meshfl.consensus.promises import merge_votes
 from meshfl.consensus.quorum import decode_vote_set
 from meshfl.device.collect_retry import MAX_RETRY_COUNT
-from meshfl.membership.choices import apply_choices, is_choice_anonymous, merge_choices
-from meshfl.membership.partition_ids import compute_partition_id
+from meshfl.membership.choices import apply_choices, count_moves
 from meshfl.membership.planner import list_locked_clusters
-from meshfl.membership.table_updates import FIELD_ROLL_CALL_COUNT
 from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.membership.wire.reports import ChoiceAnswer
 from meshfl.mesh.runner import WaveKind, WaveRunner
@@ -20,9 +19,10 @@ from meshfl.protocol.answers import Answer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import Choose
 from meshfl.protocol.records import compute_hash, encode_indexes
+from meshfl.protocol.votes import Votes
 
-# A surveyed device whose choice is missing may have to join by its index, in a later record. The
-# wave is repeated if over this share are missing, or more than a record on field links lists.
+# A surveyed device whose choice is missing may have to move by its index, in about 2 bytes of a
+# later record. The wave is repeated if over this share are missing.
 MAX_MISSING_SHARE = 1 / 16
 
 
@@ -49,34 +49,31 @@ class ChoiceDriver:
         self._surveyed = surveyed & record.roster
         self._on_finished = on_finished
         self._on_restart = on_restart
-        self._choices = ChoiceAnswer()
+        self._choices = Votes()
         self._retry_count = 0
-        self._may_correct = bool(self._head.partition)
+        self._may_correct = True
 
     def start_wave(self) -> None:
         roster = self._record.roster
-        excluded = decode_vote_set(self._choices.votes.voters) | (self._head.roster - roster)
-        request = ChoiceRequest(
-            self._runner.build_header(WaveKind.CHOICE),
-            self._partition,
-            is_choice_anonymous(roster, self._waves.has_field_links),
-            encode_indexes(excluded),
-        )
+        excluded = decode_vote_set(self._choices.voters) | (self._head.roster - roster)
+        header = self._runner.build_header(WaveKind.CHOICE)
+        request = ChoiceRequest(header, self._partition, encode_indexes(excluded))
         self._runner.run_wave(request, self._handle_answer)
 
     def _correct_identifiers(self) -> bytes | None:
-        if not (self._may_correct and (moves := self._choices.move_counts)):
+        if not self._may_correct:
             return None
+        moves = count_moves(self._record.member_table, len(self._record.clusters), self._choices)
         return correct_identifiers(
             self._partition, self._head.partition, moves, self._locked_indexes
         )
 
     def _handle_answer(self, answer: Answer) -> None:
         assert isinstance(answer, ChoiceAnswer)
-        self._choices = merge_choices((self._choices, answer))
-        heard = decode_vote_set(self._choices.votes.voters)
+        self._choices = merge_votes((self._choices, answer.votes), is_compact=False)
+        heard = decode_vote_set(self._choices.voters)
         missing_count = len(self._surveyed - heard)
-        max_count = min(MAX_MISSING_SHARE * len(self._surveyed), FIELD_ROLL_CALL_COUNT)
+        max_count = MAX_MISSING_SHARE * len(self._surveyed)
         if self._runner.get_head() is not self._head:
             self._on_restart()
         elif missing_count > max_count and self._retry_count < MAX_RETRY_COUNT:
@@ -86,12 +83,10 @@ class ChoiceDriver:
             # The partition no longer describes the devices that are present.
             self._on_restart()
         elif corrected := self._correct_identifiers():
-            # The devices remember their choices under the partition's identifier, which changes.
-            self._partition, self._choices, self._may_correct = corrected, ChoiceAnswer(), False
+            # A choice also depends on the identifiers, through the locks and the former cluster.
+            self._partition, self._choices, self._may_correct = corrected, Votes(), False
             self._runner.schedule_step(0, self.start_wave)
         else:
             record = apply_choices(self._record, self._head, self._partition, self._choices)
-            partition_hash = compute_hash(record.partition).hex()
-            partition_id = compute_partition_id(self._partition).hex()
-            self._port.record(Choose(partition_hash, encode_indexes(heard), partition_id))
+            self._port.record(Choose(compute_hash(record.partition).hex(), encode_indexes(heard)))
             self._on_finished(record)

@@ -1,12 +1,12 @@
 """History events that describe epoch records."""
 
 import numpy as np
-from pyroaring import AbstractBitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.table_updates import select_labeled
 from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose, Save
-from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN
 from meshfl.protocol.policy import MODEL_SETTINGS
 from meshfl.protocol.records import Ballot, Epoch, decode_indexes, encode_indexes
 from meshfl.protocol.settings import FleetSettings
@@ -38,6 +38,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
     )
     settings = policy.override_settings(settings)
     setting_names = sorted({*MODEL_SETTINGS, *policy.select_known_settings()})
+    self_assigned = select_labeled(epoch.member_table, SELF_ASSIGNED)
     return Propose(
         epoch.number,
         epoch.hex_hash,
@@ -51,6 +52,8 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
         encode_indexes(select_labeled(epoch.member_table, UNKNOWN)),
         tuple((name, getattr(settings, name)) for name in setting_names),
         policy.min_version,
+        encode_indexes(self_assigned - BitMap(epoch.joiner_labels)),
+        epoch.is_bootstrapping,
     )
 
 

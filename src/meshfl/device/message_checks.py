@@ -68,7 +68,7 @@ def _get_update(value: Struct) -> bytes | None:
 
 def _check_votes(votes: Votes) -> None:
     decode_vote_set(votes.voters)
-    for vote_sets in filter(None, (votes.members, votes.leavers, votes.joiners, votes.learners)):
+    for vote_sets in filter(None, (votes.members, votes.joiners, votes.learners)):
         for vote_set in vote_sets.values():
             decode_vote_set(vote_set)
 

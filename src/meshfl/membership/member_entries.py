@@ -1,48 +1,60 @@
-"""Turns a collect wave's attendance into the next member table, joiners, learners and counts."""
+"""Turns a collect wave's attendance into the next member table, joiners, learners and counts.
+
+A cluster's count is the number of its labels and joiners. Only after an upgrade can it also include
+devices whose label is UNKNOWN. Those report their clusters in the first wave that reaches them.
+"""
 
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.membership.locks import admits_members
-from meshfl.membership.member_counts import Attendance, MemberCounter
 from meshfl.membership.table_updates import group_by_label, update_table
 from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Epoch, decode_indexes, encode_indexes
 
 
+class Attendance(NamedTuple):
+    """The result of one collect wave. Mappings are by cluster index, without empty values."""
+
+    # All devices that may be members of a cluster, and those that answered as members of one.
+    devices: AbstractBitMap
+    heard: AbstractBitMap
+    answered_counts: Mapping[int, int]
+    # The devices that ask to join.
+    joiners: Mapping[int, AbstractBitMap] = {}
+    # The members whose label is UNKNOWN.
+    reported: Mapping[int, AbstractBitMap] = {}
+    # Those that ask to join, and may have no signature.
+    provisional: Mapping[int, AbstractBitMap] = {}
+
+
 def plan_members(
-    head: Epoch, attendance: Attendance, counter: MemberCounter, policy: Policy
+    head: Epoch, attendance: Attendance, policy: Policy
 ) -> tuple[tuple[ClusterEntry, ...], bytes]:
     """Return the cluster entries and the member table of the epoch after `head`."""
     roster, clusters = attendance.devices, range(len(head.record.clusters))
     listed = [decode_indexes(entry.joiners) for entry in head.record.clusters]
-    heard = {i: listed[i] & attendance.heard | _get_set(attendance.roll_calls, i) for i in clusters}
+    heard = {i: listed[i] & attendance.heard | _get_set(attendance.reported, i) for i in clusters}
     # A learner that was a provisional member keeps that label until it has voted as a learner.
     heard_learners = BitMap().union(*head.learners.values()) & attendance.heard
-    table = update_table(head, roster, {**heard, UNCOUNTED: heard_learners})
+    table = update_table(head, roster, {**heard, UNCOUNTED: heard_learners | _list_uncounted(head)})
     old_groups, groups = group_by_label(head.member_table), group_by_label(table)
-    leavers = {}
-    for index in clusters:
-        reported = _get_set(attendance.leavers, index) | (listed[index] - roster)
-        # A labeled device leaves with its label, which may change later than its report.
-        leavers[index] = (reported | _get_set(old_groups, index)) - _get_set(groups, index)
-    member_counts = counter.count_members(head, attendance._replace(leavers=leavers))
     # A device stays a joiner until it has voted as a confirmed member.
     waiting = [(joiners - attendance.heard) & roster for joiners in listed]
     removed = head.roster - roster
     entries = []
     for index, entry in enumerate(head.record.clusters):
         answered_count = attendance.answered_counts.get(index, 0)
-        known_count = len(_get_set(groups, index) | waiting[index])
-        upper_bound = known_count + len(_get_set(groups, UNKNOWN))
+        former_members = _get_set(old_groups, index) | listed[index]
+        known = former_members | _get_set(attendance.reported, index)
+        unlabeled_count = min(count_unlabeled_members(entry, known), len(_get_set(groups, UNKNOWN)))
+        member_count = len(_get_set(groups, index) | waiting[index]) + unlabeled_count
         # Devices that leave the roster may have answered. They count for the majority only.
-        removed_count = len(removed & (_get_set(old_groups, index) | listed[index]))
-        unlabeled_count = len(removed & _get_set(old_groups, UNKNOWN) if old_groups else removed)
-        remaining_count = answered_count - removed_count - unlabeled_count
-        member_count = min(upper_bound, max(known_count, remaining_count, member_counts[index]))
+        removed_count = len(removed & former_members)
         previous_count = max(entry.member_count, member_count + removed_count)
         entries.append(
             replace(
@@ -58,6 +70,18 @@ def plan_members(
     return _admit_learners(entries, attendance, groups, head), table
 
 
+def _list_uncounted(head: Epoch) -> AbstractBitMap:
+    """Return the UNKNOWN devices that a first partition of release 0.3 did not count."""
+    if not (head.record.unsurveyed and head.member_table) or head.record.ancestor_count != 1:
+        return BitMap()
+    return decode_indexes(head.record.unsurveyed)
+
+
+def count_unlabeled_members(entry: ClusterEntry, known: AbstractBitMap) -> int:
+    """Return how many members `entry` counts besides the `known` ones and its joiners."""
+    return max(0, entry.max_member_count - len(known | decode_indexes(entry.joiners)))
+
+
 def _admit_joiners(
     entries: Sequence[ClusterEntry],
     attendance: Attendance,
@@ -70,7 +94,7 @@ def _admit_joiners(
         # These may be members that return, so no lock excludes them.
         returning = _get_set(groups, UNKNOWN) | _get_set(groups, FORMER_MEMBER_OFFSET + index)
         provisional = decode_indexes(entry.provisional)
-        admitted = (_list_requests(attendance, index) & unlisted) - provisional
+        admitted = (list_requests(attendance, index) & unlisted) - provisional
         if not admits_members(entry, policy):
             admitted &= returning
         unlisted -= admitted
@@ -99,7 +123,7 @@ def _admit_learners(
     unassigned = (BitMap().union(*uncounted, *listed) & attendance.devices) - _list_joiners(entries)
     admitted = []
     for index in range(len(entries)):
-        admitted.append(unassigned & _list_requests(attendance, index))
+        admitted.append(unassigned & list_requests(attendance, index))
         unassigned -= admitted[index]
     moved, result = _list_joiners(entries).union(*admitted), []
     for entry, added in zip(entries, admitted, strict=True):
@@ -145,7 +169,7 @@ def _list_joiners(entries: Sequence[ClusterEntry]) -> BitMap:
     return BitMap().union(*(decode_indexes(entry.joiners) for entry in entries))
 
 
-def _list_requests(attendance: Attendance, index: int) -> AbstractBitMap:
+def list_requests(attendance: Attendance, index: int) -> AbstractBitMap:
     return _get_set(attendance.joiners, index) | _get_set(attendance.provisional, index)
 
 

@@ -1,12 +1,11 @@
 """A device's signature and its cluster.
 
 A device enters a cluster only through a record that counted it there, so that it cannot be cut off
-uncounted. An epoch that names the device's cluster, in its member table or among a cluster's
-joiners, overrides the device's disk. A device with an UNKNOWN label relies on its choice in this
-boot, or on its disk if it cannot have chosen again since that was written. A device that is not
-counted, or whose signature selects another cluster, asks with its vote in a collect wave. It
-reports leaving its former cluster afterwards and only once. A lost message or an old disk thus
-leaves a count too high, never too low.
+uncounted. An epoch names the device's cluster, in its member table or among a cluster's joiners,
+and that overrides the device's disk. A device that is not counted, or whose signature selects
+another cluster, asks with its vote in a collect wave. A lost message thus leaves a count too high,
+never too low. After an upgrade, a device with an UNKNOWN label relies on its disk if that has the
+epoch's partition. For SELF_ASSIGNED devices, see meshfl.membership.bootstrap.
 
 Every record names its learners and its provisional members; see meshfl.membership.locks. Both ask
 to join their own cluster once it admits members.
@@ -18,24 +17,26 @@ from string import digits
 from meshfl.clustering.assignment import assign_cluster, fits_nearest_landmark
 from meshfl.clustering.partition import decode_partition
 from meshfl.membership.locks import admits_members, select_closed_ids, select_omitted_ids
-from meshfl.membership.partition_ids import compute_partition_id, list_carried_partitions
-from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
+from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN
 from meshfl.protocol.records import Epoch, decode_indexes, get_cluster_number
 
-# A new root may recover the record of a former one, so a device keeps its choices for several.
-MAX_CHOICE_COUNT = 4
+# A larger fleet commits its first models before its first count. The labels of this one add up to
+# 3 kB to a proposal, and those of 400,000 devices 130 kB.
+MAX_IMMEDIATE_LABEL_COUNT = 8192
+
+
+def is_count_deferred(head: Epoch) -> bool:
+    """Return whether the epoch after the bootstrapping `head` keeps its estimated counts."""
+    return len(head.roster) > MAX_IMMEDIATE_LABEL_COUNT and not head.model_masks
 
 
 class Membership:
     __slots__ = (
-        "_choices",
         "_counted_partition",
         "_is_rule_applied",
-        "_requested_id",
         "cluster_id",
         "cluster_index",
         "cluster_mask",
-        "former_cluster_index",
         "has_asked",
         "index",
         "is_counted",
@@ -58,21 +59,16 @@ class Membership:
         # Provisional unless `is_counted`.
         self.cluster_id = cluster_id
         self.is_counted = cluster_id is not None
-        self.is_learner = head.get_learner_label(index) is not None
+        self.is_learner = head.is_learner(index)
         # The cluster that the signature last selected.
         self.own_cluster_id: str | None = None
         self.cluster_index = 0
         self.cluster_mask = 0
-        # The cluster that the device left in this epoch, other than through a repartition.
-        self.former_cluster_index: int | None = None
         self.is_outlier = False
         # The device has nothing to request or to report, until its signature or partition changes.
         self.is_settled = False
         self._is_rule_applied = False
         self._counted_partition = head.partition
-        # The identifiers of planned partitions with the chosen cluster indexes, the newest last.
-        self._choices: tuple[tuple[bytes, int], ...] = ()
-        self._requested_id: str | None = None
         self.has_asked = False
 
     def set_signature(self, signature: bytes | None) -> None:
@@ -88,7 +84,8 @@ class Membership:
     def get_recorded_cluster(self, head: Epoch) -> str | None:
         """Return the cluster whose lock would hold the device; after `recover`, its former one."""
         if self.is_counted:
-            return None if self.is_learner or self._is_provisional(head) else self.cluster_id
+            is_free = self.is_learner or head.is_bootstrapping or self._is_provisional(head)
+            return None if is_free else self.cluster_id
         label = head.get_former_label(self.index)
         return None if label is None else head.record.clusters[label].head.cluster_id
 
@@ -102,19 +99,15 @@ class Membership:
         return None if cluster_id in locked_ids else self.signature
 
     def choose_cluster(self, head: Epoch, partition: bytes) -> int:
-        """Return the device's cluster index in a planned `partition`, the same at each call."""
-        partition_id, rule = compute_partition_id(partition), decode_partition(partition)
-        if (cluster_index := dict(self._choices).get(partition_id)) is not None:
-            return cluster_index
+        """Return the device's cluster index in a planned `partition`."""
+        rule = decode_partition(partition)
         if self.signature is not None:
             closed_ids = select_closed_ids(head, partition)
             cluster_id = self._assign_permitted_cluster(head, partition, None, closed_ids)
         else:
             largest_id = rule.cluster_ids[rule.member_counts.index(max(rule.member_counts))]
             cluster_id = self._find_former_cluster(rule.cluster_ids) or largest_id
-        cluster_index = rule.cluster_ids.index(cluster_id)
-        self._choices = (*self._choices, (partition_id, cluster_index))[-MAX_CHOICE_COUNT:]
-        return cluster_index
+        return rule.cluster_ids.index(cluster_id)
 
     def select_own_cluster(self, head: Epoch) -> None:
         """Update `own_cluster_id` of a counted device whose signature is known."""
@@ -127,15 +120,14 @@ class Membership:
             return None
         if not self.is_counted or self.cluster_id is None:
             return self.cluster_id
+        if head.is_bootstrapping:
+            return None if is_count_deferred(head) else self.cluster_id
         self.select_own_cluster(head)
         if self.signature is not None and self.own_cluster_id != self.cluster_id:
             return self.own_cluster_id
         entry = head.record.clusters[head.cluster_indexes[self.cluster_id]]
         is_due = self._awaits_promotion(head) and admits_members(entry, head.record.policy)
         return self.cluster_id if is_due else None
-
-    def open_request(self, target: str | None) -> None:
-        self._requested_id, self.has_asked = target, True
 
     def apply_rule(self, epoch: Epoch) -> bool:
         """Choose the device's cluster in `epoch`. Return whether it changed.
@@ -144,33 +136,24 @@ class Membership:
         """
         label = epoch.get_label(self.index)
         is_new_partition = epoch.partition != self._counted_partition
-        is_unchanged = label in (self.cluster_index, UNKNOWN) and not is_new_partition
-        was_learner = self.is_learner
-        self.is_learner = bool(epoch.learners) and epoch.get_learner_label(self.index) is not None
+        is_unchanged = label == self.cluster_index and not is_new_partition
+        self.is_learner = epoch.is_learner(self.index)
         if (self.is_settled and is_unchanged) or not epoch.partition:
             return False
-        previous_id, self.former_cluster_index = self.cluster_id, None
-        if label < UNCOUNTED:
+        previous_id = self.cluster_id
+        if label < SELF_ASSIGNED:
             cluster_id = epoch.record.clusters[label].head.cluster_id
-            was_member = self.is_counted and not was_learner
-            has_moved = self._requested_id == cluster_id != previous_id
-            if has_moved and was_member and not is_new_partition:
-                self.former_cluster_index = self.cluster_index
             self.is_counted = True
             self._is_rule_applied &= cluster_id == self.own_cluster_id and not is_new_partition
-        elif label == UNKNOWN and (counted_id := self._find_unlabeled_cluster(epoch)):
-            cluster_id, self.is_counted = counted_id, True
-            self._is_rule_applied &= not is_new_partition
+        elif label == UNKNOWN and (counted_id := self.get_counted_cluster(epoch)):
+            cluster_id = counted_id
         else:
-            self.is_counted = False
+            self.is_counted = label == SELF_ASSIGNED and self.is_signature_known
             cluster_id = self._select_cluster(epoch, None)
-        if self.is_counted:
-            self._requested_id = None
         self._counted_partition = epoch.partition
         self.cluster_id, self.cluster_index = cluster_id, epoch.cluster_indexes[cluster_id]
         self.cluster_mask = 1 << self.cluster_index
-        has_report = self.choose_target(epoch) or self.former_cluster_index is not None
-        is_waiting = has_report or self._awaits_promotion(epoch)
+        is_waiting = self.choose_target(epoch) or label == UNKNOWN or self._awaits_promotion(epoch)
         self.is_settled = self.is_signature_known and self._is_rule_applied and not is_waiting
         return previous_id != cluster_id
 
@@ -182,19 +165,6 @@ class Membership:
     def _awaits_promotion(self, head: Epoch) -> bool:
         return self.is_learner or (self.signature is not None and self._is_provisional(head))
 
-    def _find_unlabeled_cluster(self, epoch: Epoch) -> str | None:
-        """Return the cluster that counts the device, whose label is UNKNOWN, if that is certain."""
-        partition_id = compute_partition_id(epoch.partition)
-        carried_ids = list_carried_partitions(epoch.partition, self.index)
-        counted_id = compute_partition_id(self._counted_partition)
-        if self.is_counted and counted_id in (partition_id, *carried_ids):
-            return self._find_former_cluster(epoch.cluster_indexes)
-        # The choice of a carried device did not reach the proposer.
-        cluster_index = None if carried_ids else dict(self._choices).get(partition_id)
-        if cluster_index is None:
-            return None
-        return epoch.record.clusters[cluster_index].head.cluster_id
-
     def _select_cluster(self, epoch: Epoch, current_id: str | None) -> str:
         self._is_rule_applied = True
         if self.signature is None:
@@ -205,7 +175,8 @@ class Membership:
         is_newcomer = self._awaits_promotion(epoch)
         preferred = None if is_newcomer else current_id
         cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, preferred)
-        if cluster_id != current_id or (is_newcomer and self.is_outlier):
+        is_move = cluster_id != current_id and not epoch.is_bootstrapping
+        if is_move or (is_newcomer and self.is_outlier):
             # The result depends on the locks, so each epoch decides again.
             self._is_rule_applied = False
             closed_ids = select_closed_ids(epoch)

@@ -1,7 +1,7 @@
 """Plans the membership of the next epoch: its partition, member table and cluster entries.
 
 The planner has no effects and reads no clock. Its result depends only on its arguments and on those
-of the earlier calls, from which it remembers the drift of the signatures and the roll calls.
+of the earlier calls, from which it remembers the drift of the signatures.
 """
 
 import re
@@ -13,24 +13,25 @@ from pyroaring import AbstractBitMap
 
 from meshfl.clustering.adoption import plan_around_adopted
 from meshfl.clustering.carry_over import keep_clusters
-from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
+from meshfl.clustering.partition import (
+    decode_partition,
+    plan_partition,
+    rename_clusters,
+    set_estimate_epoch,
+)
 from meshfl.clustering.renewal import plan_renewal
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally
+from meshfl.membership.bootstrap import add_first_partition, plan_first_members
 from meshfl.membership.choices import decode_vote_sets
 from meshfl.membership.drift import DriftMonitor, is_too_small, may_repartition
 from meshfl.membership.locks import Lock, get_lock, select_locked_ids, select_omitted_ids
-from meshfl.membership.member_counts import Attendance, MemberCounter
-from meshfl.membership.member_entries import plan_members
-from meshfl.membership.table_updates import choose_roll_call_range
+from meshfl.membership.member_entries import Attendance, plan_members
 from meshfl.membership.wire.reports import Survey
 from meshfl.protocol.answers import CollectAnswer, get_survey
-from meshfl.protocol.policy import (
-    SETTING_LIMITS,
-    Policy,
-)
+from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version
-from meshfl.protocol.votes import EpochOptions, Votes
+from meshfl.protocol.votes import Votes
 
 
 class MembershipInputs(NamedTuple):
@@ -44,17 +45,15 @@ class MembershipInputs(NamedTuple):
 
 
 class MembershipPlan(NamedTuple):
-    # The next epoch, without new versions or a new partition.
+    # The next epoch, without new versions or a repartition.
     record: ProposeRecord
     # The partition that should replace the record's, if any.
     partition: bytes | None
 
 
 class MembershipPlanner:
-    def __init__(self, has_field_links: bool, region_prefix: str = "") -> None:
+    def __init__(self, region_prefix: str = "") -> None:
         self._region_prefix = region_prefix
-        self._has_field_links = has_field_links
-        self._counter = MemberCounter(has_field_links)
         self._drift = DriftMonitor()
 
     def is_survey_due(self, head: Epoch, policy: Policy) -> bool:
@@ -64,18 +63,6 @@ class MembershipPlanner:
         is_allowed &= len(select_omitted_ids(head)) < len(head.record.clusters)
         return (self._drift.is_survey_due and is_allowed) or not head.partition
 
-    def build_options(
-        self, head: Epoch, write_timeout_seconds: float, round_interval_seconds: float
-    ) -> EpochOptions:
-        # A roll call for the table would delay a new partition's first models.
-        is_new_partition = head.record.unsurveyed is not None
-        return EpochOptions(
-            round(1000 * write_timeout_seconds),
-            self._counter.get_roll_call_mask(head),
-            None if is_new_partition else choose_roll_call_range(head, self._has_field_links),
-            round(1000 * min(round_interval_seconds, SETTING_LIMITS["round_interval_seconds"])),
-        )
-
     def plan_membership(
         self, head: Epoch, inputs: MembershipInputs, resumed_ids: Container[str | None]
     ) -> MembershipPlan:
@@ -83,7 +70,14 @@ class MembershipPlanner:
         record = self._build_record(head, inputs)
         present_count = len(inputs.tally.present)
         partition = self.plan_new_partition(head, record, inputs.answer, present_count, resumed_ids)
-        return MembershipPlan(record, partition)
+        if partition is None:
+            return MembershipPlan(record, None)
+        partition = set_estimate_epoch(partition, head.number)
+        if head.partition:
+            return MembershipPlan(record, partition)
+        surveyed, missing_count = inputs.tally.present, get_survey(inputs.answer).missing_count
+        first = add_first_partition(record, head, partition, surveyed, missing_count)
+        return MembershipPlan(first, None)
 
     def _build_record(self, head: Epoch, inputs: MembershipInputs) -> ProposeRecord:
         roster, tally, answer, retried, policy = inputs
@@ -97,7 +91,10 @@ class MembershipPlanner:
             if not head.record.clusters[total.cluster_index].head.model_hash
         )
         attendance = _build_attendance(roster, tally, answer, retried)
-        entries, table = plan_members(head, attendance, self._counter, policy)
+        if head.is_bootstrapping:
+            entries, table = plan_first_members(head, attendance)
+        else:
+            entries, table = plan_members(head, attendance, policy)
         entries = _add_conductances(entries, survey)
         record = ProposeRecord(roster, head.partition, entries, policy, member_table=table)
         if head.partition and policy.min_version != head.record.policy.min_version:
@@ -158,13 +155,11 @@ def _build_attendance(
 ) -> Attendance:
     votes = answer.votes or Votes()
     answered_counts = {part.cluster_index: part.member_count for part in answer.training.sums}
-    vote_sets = votes.leavers, votes.joiners, votes.members, votes.learners
-    leavers, joiners, members, provisional = map(decode_vote_sets, vote_sets)
+    vote_sets = votes.joiners, votes.members, votes.learners
+    joiners, members, provisional = map(decode_vote_sets, vote_sets)
     for cluster_index, devices in retried.items():
         provisional[cluster_index] = devices | provisional.get(cluster_index, devices)
-    return Attendance(
-        roster, tally.confirmed, answered_counts, leavers, joiners, members, provisional
-    )
+    return Attendance(roster, tally.confirmed, answered_counts, joiners, members, provisional)
 
 
 def _get_surveyed_counts(survey: Survey) -> dict[int, int]:

@@ -114,7 +114,7 @@ class Collect(BaseEvent, frozen=True, tag="collect"):
 class ClusterChoice(BaseEvent, frozen=True, tag="cluster_choice"):
     """The device answered a choice wave with a cluster of the planned partition."""
 
-    # From compute_partition_id.
+    # The hash of the planned partition.
     partition_id: str
     cluster_index: int
 
@@ -125,8 +125,6 @@ class Choose(BaseEvent, frozen=True, tag="choose"):
     partition_hash: str
     # From encode_indexes: the devices that chose a cluster. They may never commit it.
     choosers: bytes
-    # That of their ClusterChoice events.
-    partition_id: str = ""
 
 
 class Propose(BaseEvent, frozen=True, tag="propose"):
@@ -149,6 +147,10 @@ class Propose(BaseEvent, frozen=True, tag="propose"):
     # 0.3.0 recorded neither field.
     settings: SettingValues = ()
     min_version: int = 0
+    # From encode_indexes: the devices that are in the cluster of their signature, and in no count.
+    self_assigned: bytes = b""
+    # The counts are estimates, and those devices train. Otherwise they are learners.
+    is_bootstrapping: bool = False
 
 
 class Decide(BaseEvent, frozen=True, tag="decide"):

@@ -1,7 +1,7 @@
 """The part of an epoch that names the cluster that counts each device: one label per index.
 
-A label is a cluster index, such an index plus FORMER_MEMBER_OFFSET, UNCOUNTED or UNKNOWN. An empty
-table has UNKNOWN for every device, and any other has UNCOUNTED beyond its end.
+A label is a cluster index, such an index plus FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED or
+UNKNOWN. An empty table has UNKNOWN for every device, and any other has UNCOUNTED beyond its end.
 """
 
 import zlib
@@ -18,9 +18,12 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 # The device was a member of the cluster until `meshfl recover`, and no cluster counts it since.
 FORMER_MEMBER_OFFSET = 128
+# The device belongs to the cluster that its signature selects, but no count includes it. It is a
+# learner, unless the table has no members yet; see meshfl.membership.bootstrap.
+SELF_ASSIGNED = 253
 # No cluster counts the device.
 UNCOUNTED = 254
-# Any one cluster may count the device.
+# Any one cluster may count the device. Only releases up to 0.4 gave a device this label.
 UNKNOWN = 255
 # A run of changed labels takes about as many bytes as 5 labels, and far longer to encode.
 MIN_LABELS_PER_RUN = 16
@@ -29,6 +32,12 @@ MIN_LABELS_PER_RUN = 16
 def resize_table(table: bytes, length: int, padding: int = UNCOUNTED) -> NDArray[np.uint8]:
     """Return a writable copy of the first `length` labels."""
     return np.frombuffer(table[:length].ljust(length, bytes([padding])), np.uint8).copy()
+
+
+@lru_cache(maxsize=4)
+def is_self_assigned(table: bytes) -> bool:
+    """Return whether `table` has SELF_ASSIGNED devices, and all others are UNCOUNTED."""
+    return SELF_ASSIGNED in table and not table.translate(None, bytes([SELF_ASSIGNED, UNCOUNTED]))
 
 
 def find_indexes(is_selected: NDArray[np.bool_]) -> BitMap:

@@ -2,45 +2,52 @@
 
 from collections.abc import Sequence
 
+from meshfl.consensus.promises import merge_votes
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
-from meshfl.membership.choices import build_choice, merge_choices
+from meshfl.device.tasks.partial_answers import has_label_batch
+from meshfl.membership.choices import build_choice
 from meshfl.membership.membership import Membership
-from meshfl.membership.partition_ids import compute_partition_id
 from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.membership.wire.reports import ChoiceAnswer
 from meshfl.protocol.answers import Answer
 from meshfl.protocol.history import ClusterChoice
+from meshfl.protocol.records import compute_hash, decode_indexes
+from meshfl.protocol.votes import Votes
 
 
 class ChoiceTask(WaveTask[ChoiceRequest], kw_only=True):
     has_work = False
     membership: Membership
-    is_first_wave: bool
-    # The answers that were not yet forwarded.
-    parts: tuple[ChoiceAnswer, ...] = ()
+    # The choices that were not yet forwarded.
+    parts: tuple[Votes, ...] = ()
 
     def add_answer(self, child: int, answer: Answer) -> None:
         if type(answer) is not ChoiceAnswer:
             raise self._build_type_error(answer)
-        self.parts += (answer,)
+        self.parts += (answer.votes,)
 
     def may_repeat(self, answer: Answer) -> bool:
-        return not self.request.is_anonymous
+        return True
+
+    def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
+        is_due = self.port.has_field_links and has_label_batch(self.parts)
+        return (self._take_choices(),) if is_due else ()
 
     def take_final_answers(self) -> Sequence[Answer]:
         self.replica.freshness.set_deferring(False)
-        parts, self.parts, head = self.parts, (), self.replica.head
-        may_answer = self.state in ANSWERING_STATES and head.hash == self.request.header.head_hash
+        head, request, membership = self.replica.head, self.request, self.membership
+        may_answer = self.state in ANSWERING_STATES and head.hash == request.header.head_hash
+        may_answer &= self.port.index not in decode_indexes(request.excluded)
         self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
-        if may_answer and (
-            own := build_choice(self.membership, self.request, head, self.is_first_wave)
-        ):
-            parts += (own,)
-            cluster_index = self.membership.choose_cluster(
-                head, partition := self.request.partition
-            )
-            self.port.record(ClusterChoice(compute_partition_id(partition).hex(), cluster_index))
-        return (merge_choices(parts, self.port.has_field_links),)
+        if may_answer and membership.is_signature_known:
+            cluster_index = membership.choose_cluster(head, request.partition)
+            self.parts += (build_choice(membership, head, request.partition, cluster_index),)
+            self.port.record(ClusterChoice(compute_hash(request.partition).hex(), cluster_index))
+        return (self._take_choices(),)
+
+    def _take_choices(self) -> ChoiceAnswer:
+        parts, self.parts = self.parts, ()
+        return ChoiceAnswer(merge_votes(parts, self.port.has_field_links))
 
     def _apply_request(self) -> bool:
         return True

@@ -10,12 +10,20 @@ from msgspec.structs import replace
 
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.frames import MAX_PART_BYTES, encode_message
+from meshfl.protocol.votes import Votes
 from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
 
 
 def is_worth_sending(cluster_parts: Iterable[Sequence[ClusterSum]]) -> bool:
     """Return whether the sums of these parts, one sum per cluster, fill half of a packet."""
     size_bytes = sum(max(len(part.update or b"") for part in parts) for parts in cluster_parts)
+    return size_bytes >= MAX_PART_BYTES / 2
+
+
+def has_label_batch(parts: Iterable[Votes]) -> bool:
+    """Return whether the device sets by cluster in `parts` fill half of a packet."""
+    mappings = (sets for part in parts for sets in (part.members, part.joiners, part.learners))
+    size_bytes = sum(sum(map(len, sets.values())) for sets in mappings if sets)
     return size_bytes >= MAX_PART_BYTES / 2
 
 

@@ -17,7 +17,6 @@ class ChoiceRequest(WireStruct, frozen=True, tag=53):
 
     header: WaveHeader
     partition: bytes
-    is_anonymous: bool = False
     # From encode_indexes: the devices that have answered already, or that leave the roster.
     excluded: bytes = b""
 

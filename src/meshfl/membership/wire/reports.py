@@ -24,17 +24,9 @@ class Survey(WireStruct, frozen=True):
 SlowMemberCounts = dict[tuple[ClusterIndex, Count, bool], Count]
 
 
-# A member's cluster index in the head and in a planned partition, and whether it is anonymous and
-# has no label in the head.
-Move = tuple[ClusterIndex, ClusterIndex, bool]
-
-
 class ChoiceAnswer(WireStruct, frozen=True, tag=16):
-    # The devices that chose a cluster, and as `members` those that did not answer anonymously.
+    # The devices that chose a cluster, also by cluster index.
     votes: Votes = Votes()
-    # By cluster index, the anonymous devices in the planned partition.
-    counts: dict[ClusterIndex, Count] | None = None
-    move_counts: dict[Move, Count] | None = None
 
 
 class LevelSupport(WireStruct, frozen=True):
