@@ -10,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
+from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.membership.locks import admits_members
 from meshfl.membership.table_updates import group_by_label, update_table
 from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, UNCOUNTED, UNKNOWN
@@ -30,6 +31,8 @@ class Attendance(NamedTuple):
     reported: Mapping[int, AbstractBitMap] = {}
     # Those that ask to join, and may have no signature.
     provisional: Mapping[int, AbstractBitMap] = {}
+    # The new devices that the roster cannot admit yet. They may be learners.
+    unadmitted: AbstractBitMap = NO_DEVICES
 
 
 def plan_members(
@@ -120,7 +123,8 @@ def _admit_learners(
     """Grant the remaining requests of the devices that are no members, or provisional ones."""
     uncounted = (groups[label] for label in groups if FORMER_MEMBER_OFFSET <= label <= UNCOUNTED)
     listed = (decode_indexes(devices) for e in entries for devices in (e.learners, e.provisional))
-    unassigned = (BitMap().union(*uncounted, *listed) & attendance.devices) - _list_joiners(entries)
+    unassigned = BitMap().union(*uncounted, *listed) & attendance.devices | attendance.unadmitted
+    unassigned -= _list_joiners(entries)
     admitted = []
     for index in range(len(entries)):
         admitted.append(unassigned & list_requests(attendance, index))

@@ -9,7 +9,7 @@ from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
-from pyroaring import AbstractBitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.clustering.adoption import plan_around_adopted
 from meshfl.clustering.carry_over import keep_clusters
@@ -42,6 +42,8 @@ class MembershipInputs(NamedTuple):
     # By cluster index, the devices that asked to join outside the collect wave.
     retried: Mapping[int, AbstractBitMap]
     policy: Policy
+    # The revoked devices, and those that are not installed.
+    excluded: AbstractBitMap
 
 
 class MembershipPlan(NamedTuple):
@@ -80,7 +82,7 @@ class MembershipPlanner:
         return MembershipPlan(first, None)
 
     def _build_record(self, head: Epoch, inputs: MembershipInputs) -> ProposeRecord:
-        roster, tally, answer, retried, policy = inputs
+        roster, tally, answer, retried, policy, excluded = inputs
         survey = get_survey(answer)
         self._drift.add_survey(survey, len(tally.present), head)
         # A survey merges a cluster that lacks the history for its first model.
@@ -91,6 +93,9 @@ class MembershipPlanner:
             if not head.record.clusters[total.cluster_index].head.model_hash
         )
         attendance = _build_attendance(roster, tally, answer, retried)
+        outside = tally.present.union(*head.learners.values()) - roster - excluded
+        unadmitted = BitMap(index for index in outside if head.get_former_label(index) is None)
+        attendance = attendance._replace(unadmitted=unadmitted)
         if head.is_bootstrapping:
             entries, table = plan_first_members(head, attendance)
         else:

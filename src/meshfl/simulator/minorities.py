@@ -89,7 +89,7 @@ class MinorityCheck:
             self._commits.update(dict.fromkeys(members, commit))
             if not record.is_bootstrapping:
                 self._check_count(members, record, commit.cluster_id)
-            if outsiders := BitMap(devices) - self._rosters[commit.epoch_hash] - self._revoked:
+            if outsiders := BitMap(members) - self._rosters[commit.epoch_hash] - self._revoked:
                 self.violations.setdefault(
                     "fleet_minority",
                     f"device index {outsiders[0]} is a member but no voter in epoch {commit.epoch}",
