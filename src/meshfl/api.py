@@ -5,7 +5,8 @@ from functools import wraps
 from typing import ParamSpec, TypeVar
 
 from meshfl import runs
-from meshfl.admin import control, discovery
+from meshfl.admin import control, discovery, weather
+from meshfl.admin.weather import WeatherPublication
 from meshfl.client.coverage import Coverage
 from meshfl.client.fleet import FleetClient
 from meshfl.client.inspection import AbsenceList
@@ -59,6 +60,7 @@ generate_fleet = _convert_os_errors(generator.generate_fleet)
 init_fleet = _convert_os_errors(runs.init_fleet)
 open_fleet = _convert_os_errors(fleet.open_fleet)
 read_report = _convert_os_errors(schema.read_report)
+publish_weather = _convert_os_errors(weather.publish_weather)
 roll_back_cluster = _convert_os_errors(control.roll_back_cluster)
 run_fleet = _convert_os_errors(runs.run_fleet)
 set_frozen = _convert_os_errors(control.set_frozen)
@@ -91,11 +93,13 @@ __all__ = [
     "Reading",
     "Report",
     "SavedVersion",
+    "WeatherPublication",
     "activate_level",
     "connect_fleet",
     "generate_fleet",
     "init_fleet",
     "open_fleet",
+    "publish_weather",
     "read_report",
     "roll_back_cluster",
     "run_fleet",

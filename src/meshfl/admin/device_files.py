@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from meshfl.admin.life_cycle import NewDevice
 from meshfl.errors import FieldError, InputError
+from meshfl.readings.fleet_weather import normalize_zone
 from meshfl.readings.identifiers import map_spellings, normalize_identifier
 
 
@@ -21,6 +22,7 @@ class _Row(NamedTuple):
     node: str = ""
     address: str = ""
     region: str = ""
+    weather_zone: str = ""
 
 
 _OPTIONAL_COLUMNS = list(_Row._field_defaults)
@@ -59,7 +61,8 @@ def open_new_devices(
     rows = _resolve_identifiers(rows, existing_ids, revoked_ids)
     ratings_kw = _map_ratings(path, rows)
     devices: dict[str, NewDevice] = {}
-    for location, device_id, neighbors, node, address, region, *_ in rows:
+    for location, device_id, neighbors, node, address, region, zone in rows:
+        zone = normalize_zone(zone, location)
         earlier = devices.get(device_id, NewDevice(device_id, []))
         device = devices[device_id] = NewDevice(
             device_id,
@@ -68,7 +71,10 @@ def open_new_devices(
             earlier.address or address or None,
             ratings_kw.get(device_id),
             earlier.region or region or None,
+            earlier.weather_zone or zone,
         )
+        if zone not in ("", device.weather_zone):
+            raise InputError(f"{location}: the rows of {device_id!r} differ in weather_zone")
         if region not in ("", device.region):
             raise InputError(f"{location}: the rows of {device_id!r} differ in region")
         if node not in ("", device.node_name) or address not in ("", device.address):
@@ -94,7 +100,11 @@ def resolve_new_device(
     """Return `device` with its identifiers split and spelled as those of a row of a file."""
     row = _Row("", device.device_id, list(device.neighbor_ids))
     [row] = _resolve_identifiers([row], existing_ids, revoked_ids)
-    return device._replace(device_id=row.device_id, neighbor_ids=row.neighbors)
+    return device._replace(
+        device_id=row.device_id,
+        neighbor_ids=row.neighbors,
+        weather_zone=normalize_zone(device.weather_zone, "--weather-zone"),
+    )
 
 
 def _read_rows(path: Path, required_names: list[str], optional_names: list[str]) -> list[_Row]:

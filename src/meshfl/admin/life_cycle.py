@@ -79,6 +79,7 @@ class NewDevice(NamedTuple):
     rating_kw: float | None = None
     # For meshfl.admin.regional_life_cycle.
     region: str | None = None
+    weather_zone: str = ""
 
 
 class FleetIndex:
@@ -415,7 +416,9 @@ def _build_specs(
             message = f"name at least one mesh neighbor of {device.device_id!r}"
             raise FieldError(message, "device_id", device.device_id)
         earlier = tuple(sorted(neighbor for neighbor in neighbors[index] if neighbor < index))
-        specs.append(DeviceSpec(index, device.device_id, earlier, election_rank=index))
+        specs.append(
+            DeviceSpec(index, device.device_id, earlier, index, weather_zone=device.weather_zone)
+        )
     return specs
 
 

@@ -63,7 +63,7 @@ def run_enroll(
             "--from",
             metavar="FILE",
             help="Table of many devices: device_id, neighbors, and optionally node or address, "
-            "rating_kw and region.",
+            "rating_kw, region and weather_zone.",
         ),
     ] = None,
     api_port: ApiPortOption = None,
@@ -73,6 +73,9 @@ def run_enroll(
             metavar="NAME", help="Default: that of its node, or of most of its neighbors."
         ),
     ] = None,
+    weather_zone: Annotated[
+        str, typer.Option(metavar="ZONE", help="Selects its rows of the weather.")
+    ] = "",
     urls: UrlOption = None,
 ) -> None:
     """Add devices in one signed change. Their neighbors need no new configuration."""
@@ -83,7 +86,8 @@ def run_enroll(
     from meshfl.client.status import format_names
     from meshfl.node.config import RATINGS_FILE
 
-    if (device_id is None) == (path is None) or (path and (neighbors or node or address or region)):
+    has_device_options = any((neighbors, node, address, region, weather_zone))
+    if (device_id is None) == (path is None) or (path and has_device_options):
         raise InputError("give either DEVICE_ID with --neighbors, or --from FILE")
     with change_fleet(state, urls) as changes:
         if not any(changes.region_names):
@@ -111,7 +115,14 @@ def run_enroll(
                 )
             return
         device = resolve_new_device(
-            NewDevice(device_id or "", neighbors or (), node, address, region=region),
+            NewDevice(
+                device_id or "",
+                neighbors or (),
+                node,
+                address,
+                region=region,
+                weather_zone=weather_zone,
+            ),
             known_ids,
             revoked_ids,
         )

@@ -10,7 +10,9 @@ from meshfl.cli.client_options import RegionOption
 from meshfl.cli.operator_options import StateOption, UrlOption
 from meshfl.client.schema import FleetInfo
 
-app = typer.Typer(no_args_is_help=True, help="Change the settings and models of a running fleet.")
+app = typer.Typer(
+    no_args_is_help=True, help="Change the settings, models and weather of a running fleet."
+)
 
 ClusterOption = Annotated[
     str | None, typer.Option("--cluster", metavar="ID", help="Default: all clusters.")
@@ -118,6 +120,43 @@ def run_start(
     _report_outcome(
         control.start_fleet(state, device_ids, urls=urls or (), wait_seconds=wait, region=region)
     )
+
+
+@app.command("weather")
+def run_weather(
+    path: Annotated[
+        Path,
+        typer.Argument(
+            metavar="FILE",
+            help="Table with weather_zone, issue_time, timestamp, and any of temperature_c, "
+            "irradiance_w_m2 and wind_speed_m_s.",
+        ),
+    ],
+    state: StateOption,
+    urls: UrlOption = None,
+) -> None:
+    """Sign the file's new weather, and give it to a node, which spreads it through the mesh."""
+    from meshfl.admin.weather import publish_weather
+    from meshfl.client.status import format_names
+
+    result = publish_weather(state, path, urls=urls or ())
+    print(
+        f"Published issues: {result.issue_count:,}. Their zones: {result.zone_count:,}. "
+        f"Gateways: {format_names(result.urls)}."
+    )
+    if result.skipped_count:
+        print(f"Skipped issues that are stored, superseded or expired: {result.skipped_count:,}.")
+    warnings = list(map(str, result.errors))
+    if result.newest_issue_time is None:
+        warnings.append("no row has an issue_time; observations alone change no forecast")
+    for zones, problem in (
+        (result.unused_zones, "no device has the weather_zone"),
+        (result.missing_zones, "the file has no rows for the devices with the weather_zone"),
+    ):
+        if zones:
+            warnings.append(f"{problem} {format_names(list(map(repr, zones)))}")
+    for warning in warnings:
+        typer.echo(f"warning: {warning}", err=True)
 
 
 def _report_outcome(fleet: FleetInfo | None) -> None:

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from meshfl.archive.wire.messages import MAX_VERSION
-from meshfl.client import enrollments, schema
+from meshfl.client import enrollments, schema, weather
 from meshfl.client.node import FORWARDED_PATHS, ROUTE_PARAMETER
 from meshfl.inspection.wire.messages import MAX_ROUTE_LENGTH
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
@@ -224,6 +224,14 @@ OPERATIONS = (
         "Search the mesh for the signed bodies of enrollments",
         list[bytes],
         request=enrollments.EnrollmentSearch,
+    ),
+    Operation("getWeather", weather.WEATHER_PATH, "The weather on this node", weather.WeatherInfo),
+    Operation(
+        "postWeather",
+        weather.WEATHER_PATH,
+        "Deliver weather that `meshfl fleet weather` signed",
+        weather.WeatherReceipt,
+        request=weather.WeatherPage,
     ),
     Operation("getMetrics", "/metrics", "Prometheus metrics", TEXT),
     Operation("getHealth", "/healthz", "Liveness", schema.Health),

@@ -11,9 +11,12 @@ from pathlib import Path
 from msgspec import msgpack
 
 from meshfl.errors import InputError, MeshflError
-from meshfl.weather.wire.messages import Issue
+from meshfl.readings.file_errors import ContentError
+from meshfl.readings.identifiers import normalize_identifier
+from meshfl.weather.wire.messages import MAX_ZONE_LENGTH, Issue
 
 WEATHER_FILE_NAMES = ("weather.parquet", "weather.csv")
+ZONE_LENGTH_PROBLEM = f"has over {MAX_ZONE_LENGTH} characters; shorten it"
 
 
 def find_weather_file(fleet_path: Path) -> Path | None:
@@ -21,6 +24,12 @@ def find_weather_file(fleet_path: Path) -> Path | None:
     if len(paths) > 1:
         raise InputError(f"{fleet_path} has both {' and '.join(WEATHER_FILE_NAMES)}; remove one")
     return paths[0] if paths else None
+
+
+def normalize_zone(text: str, location: str) -> str:
+    if len(zone := normalize_identifier(text)) > MAX_ZONE_LENGTH:
+        raise ContentError(location, f"the weather_zone {zone[:80]!r}", ZONE_LENGTH_PROBLEM)
+    return zone
 
 
 def read_zones_in_subprocess(path: Path, zones: Collection[str]) -> dict[str, list[Issue]]:

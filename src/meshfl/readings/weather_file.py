@@ -22,6 +22,7 @@ from meshfl.readings.cells import (
 )
 from meshfl.readings.device_columns import read_text_column
 from meshfl.readings.file_errors import ContentError
+from meshfl.readings.fleet_weather import ZONE_LENGTH_PROBLEM, normalize_zone
 from meshfl.readings.identifiers import normalize_identifier
 from meshfl.readings.posted import MICROSECONDS_PER_SECOND
 from meshfl.readings.series import DAY_SECONDS, MAX_TIMESTAMP
@@ -37,7 +38,6 @@ MAX_INTERPOLATED_HOURS = 3
 _CLIPPED_CODE_COUNT = 4
 _GENERATED = {b"meshfl": b"generated"}
 _KEY_NAMES = "weather_zone", "issue_time", "timestamp"
-_ZONE_LENGTH_PROBLEM = f"has over {MAX_ZONE_LENGTH} characters; shorten it"
 _TIME_PROBLEM = "is not an ISO 8601 timestamp with an offset, like 2025-01-31T08:15:00+01:00"
 
 
@@ -144,12 +144,6 @@ def read_device_zones(path: Path) -> list[str]:
     return list(map(zones.__getitem__, texts))
 
 
-def normalize_zone(text: str, location: str) -> str:
-    if len(zone := normalize_identifier(text)) > MAX_ZONE_LENGTH:
-        raise ContentError(location, f"the weather_zone {zone[:80]!r}", _ZONE_LENGTH_PROBLEM)
-    return zone
-
-
 def _open_table(path: Path) -> _Table:
     file, _ = open_named_columns(path, "timestamp")
     value_names = [variable.name for variable in VARIABLES]
@@ -184,7 +178,7 @@ def _parse_zones(table: _Table, has_value: NDArray[np.bool_]) -> tuple[list[str]
     indexes = name_indexes[text_indexes]
     lengths = np.array(list(map(len, zones)))[indexes]
     table.refuse_rows(has_value & (lengths == 0), "weather_zone", "is empty; fill it in every row")
-    table.refuse_rows(lengths > MAX_ZONE_LENGTH, "weather_zone", _ZONE_LENGTH_PROBLEM)
+    table.refuse_rows(lengths > MAX_ZONE_LENGTH, "weather_zone", ZONE_LENGTH_PROBLEM)
     return zones.tolist(), indexes
 
 

@@ -5,6 +5,7 @@ from msgspec import Struct
 from meshfl.faults.actions import NodeAction
 from meshfl.inspection.wire.messages import Query
 from meshfl.protocol.settings import DeviceSpec
+from meshfl.simulator.weather import PostWeather
 
 # The source of the events that no node sends.
 CONTROLLER = -1
@@ -107,6 +108,7 @@ Event = (
     | PostChanges
     | ChangePacket
     | StartQuery
+    | PostWeather
     | WriteDone
     | NodeAction
 )

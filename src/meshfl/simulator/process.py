@@ -40,6 +40,7 @@ from meshfl.simulator.node_data import NodeData
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.radio_changes import RadioChanges
 from meshfl.simulator.store import MemoryStore
+from meshfl.simulator.weather import PostWeather
 
 # Monotonic clocks have no common origin, neither between nodes nor between boots.
 MAX_CLOCK_OFFSET_SECONDS = 10_000.0
@@ -226,6 +227,8 @@ class SimulatedProcess:
             case StartQuery() if self.host.get_device(event.index):
                 on_result = self.query_results[event.index].append
                 self.host.start_query(event.index, event.query, on_result, self._now)
+            case PostWeather():
+                event.apply_to_host(self.host, self._now)
             case Enroll():
                 self._enroll_device(event)
             case Revoke():

@@ -42,6 +42,7 @@ from meshfl.simulator.process import SimulatedProcess
 from meshfl.simulator.shard import Shard
 from meshfl.simulator.signing import ChangeSigner
 from meshfl.simulator.store import MemoryStore
+from meshfl.simulator.weather import PostWeather
 from meshfl.simulator.workers import WorkerPool
 
 # From this size, and without pending faults, listeners get the entries of a radio window while the
@@ -133,6 +134,10 @@ class Simulation:
         self._send_event(self.time, node, StartQuery(index, query))
         return self._get_processes()[node].query_results.setdefault(index, [])
 
+    def post_weather(self, post: PostWeather, region: int = 0) -> None:
+        node = int(self.operators[region].placement.get_nodes([post.index])[0])
+        self._send_event(self.time, node, post)
+
     def get_statuses(self, region: int = 0) -> dict[int, DeviceStatus]:
         """Return the status of each running device. Needs a `worker_count` of 1."""
         return {
@@ -191,7 +196,9 @@ class Simulation:
         index, neighbor_sites = next(operator.new_indexes), placement.get_neighbors(site)
         neighbors = tuple(devices.get(neighbor, neighbor) for neighbor in neighbor_sites)
         # An enrolled device is ranked after all others, as on a real fleet.
-        spec = DeviceSpec(index, f"{placement.device_ids[site]}+{index}", neighbors, index)
+        site_id = placement.device_ids[site]
+        zone = placement.weather_zones.get(site_id, "")
+        spec = DeviceSpec(index, f"{site_id}+{index}", neighbors, index, weather_zone=zone)
         nodes = placement.get_nodes([site, *neighbor_sites]).tolist()
         operator.enrollments[index] = Enroll(nodes[0], devices.get(site, site), spec)
         for node in sorted(set(nodes)):

@@ -6,11 +6,9 @@ from random import Random
 from msgspec import Struct
 
 from meshfl.host.host import Host
+from meshfl.simulator.signing import SIGNATURE_BYTES
 from meshfl.weather.signatures import sign_announcement, sign_issue
 from meshfl.weather.wire.messages import Announcement, Issue, SignedIssue
-
-# The mean size of an ECDSA signature.
-SIGNATURE_BYTES = 71
 
 
 class PostWeather(Struct, frozen=True, tag=True):

@@ -15,7 +15,7 @@ class WeatherStores:
     def __init__(
         self, disk: Store, verify_signature: VerifySignature, has_field_links: bool
     ) -> None:
-        self._verify_signature, self._has_field_links = verify_signature, has_field_links
+        self.verify_signature, self._has_field_links = verify_signature, has_field_links
         self._stores: dict[int, WeatherStore] = {}
         # The owners whose stores may have changed since the last write began.
         self._changed_owners: set[int] = set()
@@ -75,6 +75,6 @@ class WeatherStores:
     def _open_store(self, owner: int) -> WeatherStore:
         if owner not in self._stores:
             self._stores[owner] = WeatherStore(
-                self._verify_signature, lambda: self._changed_owners.add(owner)
+                self.verify_signature, lambda: self._changed_owners.add(owner)
             )
         return self._stores[owner]

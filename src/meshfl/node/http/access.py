@@ -1,8 +1,8 @@
 """Bearer tokens of the API.
 
 A write token cannot read: a client that could both correct a reading and read the forecast could
-search for the load that reproduces an earlier forecast. POST /v1/changes takes the read token,
-because only the authority's signature makes a change valid.
+search for the load that reproduces an earlier forecast. A POST of changes or weather takes the
+read token, because only the authority's signature makes it valid.
 
 On loopback every user may read, so posting readings takes the write token there too. Only root and
 the node's own user are exempt: they can read that token, and the readings, from the disk.
@@ -16,7 +16,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from meshfl.client.node import CHANGES_PATH, read_token
+from meshfl.client.node import SIGNED_PATHS, read_token
 from meshfl.node.config import (
     API_TOKEN_FILE,
     METRICS_TOKEN_FILE,
@@ -38,7 +38,7 @@ class Role(Enum):
 
 def get_allowed_roles(method: str, path: str) -> tuple[Role, ...]:
     if method == "POST":
-        return (Role.READ,) if path.startswith(CHANGES_PATH) else (Role.WRITE,)
+        return (Role.READ,) if path.startswith(SIGNED_PATHS) else (Role.WRITE,)
     if path in ("/healthz", "/readyz"):
         return tuple(Role)
     return (Role.METRICS, Role.READ) if path == "/metrics" else (Role.READ,)
