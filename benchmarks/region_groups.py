@@ -72,8 +72,8 @@ class BorderTraffic:
 
     def __init__(self, stack):
         self.simulation = None
-        # By the address of a device and the fleet's round.
-        self.byte_counts = Counter()
+        # By role, address of a device, and round of the fleet.
+        self.byte_counts = defaultdict(lambda: defaultdict(Counter))
         self._node_names = {}
         route_packet, send, send_flight = (
             BorderRouter.route_packet,
@@ -91,7 +91,7 @@ class BorderTraffic:
             if isinstance(message, BorderTransit):
                 size_bytes = len(deflate_message(encode_message(message)))
                 size_bytes += -(-size_bytes // MAX_PART_BYTES) * PACKET_OVERHEAD_BYTES
-                self.add_bytes(port._queues.borders, port.index, size_bytes)
+                self.add_bytes(port._queues.borders, port.index, size_bytes, "in the tree")
             send(port, target, message)
 
         def count_flight(medium, sender, receiver, size_bytes, *times):
@@ -105,35 +105,26 @@ class BorderTraffic:
         stack.enter_context(mock.patch.object(DevicePort, "send", count_transit))
         stack.enter_context(mock.patch.object(Medium, "_send_flight", count_flight))
 
-    def add_bytes(self, router, device, byte_count):
+    def add_bytes(self, router, device, byte_count, role="on border links"):
         if router not in self._node_names:
             hosts = self.simulation.get_hosts().items()
             self._node_names = {host.borders: f"node-{node}" for node, host in hosts}
         if device < MAX_DEVICE_COUNT:
             device = compute_address(self._node_names[router], device)
-        self.byte_counts[device, self.simulation.observer.completed_round] += byte_count
+        for key in (role, "both"):
+            self.byte_counts[key][device][self.simulation.observer.completed_round] += byte_count
 
     def print_summary(self, round_count):
-        plan, totals, peaks = self.simulation.plan, Counter(), Counter()
-        for (device, _), byte_count in self.byte_counts.items():
-            totals[device] += byte_count
-            peaks[device] = max(peaks[device], byte_count)
-        border_devices = {
-            compute_address(f"node-{node}", link.device)
-            for node in range(len(plan.placement.node_ranges))
-            for link in plan.list_border_links(node)
-        }
         round_bytes = self.simulation.observer.get_bytes_per_round().mean()
         print(f"  a round: mean {round_bytes:,.0f} B per device")
-        for name, devices in (
-            ("border devices", border_devices),
-            ("relays", totals.keys() - border_devices),
-        ):
-            means = np.array([totals[device] for device in devices]) / round_count
+        for role, devices in self.byte_counts.items():
+            means = np.array([counts.total() for counts in devices.values()]) / round_count
+            # Round 0 spans the bootstrap's epochs.
+            turns = [counts[n] for counts in devices.values() for n in counts if n]
             print(
-                f"  exchange, {len(devices)} {name}: mean {means.mean():,.0f} B per round, "
-                f"busiest {means.max():,.0f} B per round, "
-                f"most in one round {max(peaks[device] for device in devices):,} B"
+                f"  exchange, {role}: {len(devices)} devices, mean {means.mean():,.0f} B per "
+                f"round, busiest {means.max():,.0f} B; in one round with traffic, median "
+                f"{np.median(turns):,.0f} B, most {max(turns):,} B"
             )
 
 

@@ -50,11 +50,13 @@ class NeighborModels:
         """Yield at most one query for each of `regions`, after the commit of `epoch`."""
         queries = []
         group_ids = list_group_ids(epoch.partition, epoch.record.catalog)
-        for entry, group_id in zip(list_own_entries(epoch.partition), group_ids, strict=True):
+        for index, entry in enumerate(list_own_entries(epoch.partition)):
+            # Clusters take turns, which spreads their models over the rounds of an interval.
+            first_round = averaging_interval + index * averaging_interval // len(group_ids)
             if entry.group_id in self._young_ids:
                 queries.append(ModelQuery(entry, None))
-            elif 0 < averaging_interval <= epoch.get_head(entry.group_id).round:
-                queries.append(ModelQuery(entry, group_id))
+            elif 0 < first_round <= epoch.get_head(entry.group_id).round:
+                queries.append(ModelQuery(entry, group_ids[index]))
         queries.sort(key=lambda query: self._backoffs[query.cluster.group_id].due_number)
         for region, query in zip(regions, queries, strict=False):
             backoff = self._backoffs[cluster_id := query.cluster.group_id]
