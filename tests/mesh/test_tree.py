@@ -196,8 +196,11 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
 
 
 def measure_shortest_proposal():
-    links = [(row, row + 1) for row in range(199)]
-    with Simulation(plan_fleet(200, 40, links=links)) as simulation:
+    """The links lose nothing, since each retry would move the ratio of two runs by 0.03."""
+    plan = plan_fleet(200, 40, links=[(row, row + 1) for row in range(199)])
+    profile = plan.options.profile
+    profile = replace(profile, radio=replace(profile.radio, frame_loss=0.0))
+    with Simulation(replace(plan, options=replace(plan.options, profile=profile))) as simulation:
         run_to_round(simulation, 3)
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     return min(wave.duration_seconds for wave in waves if wave.kind == "propose")
@@ -207,7 +210,7 @@ def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted(mo
     swept_seconds = measure_shortest_proposal()
     monkeypatch.setattr("meshfl.device.tasks.sweep.MIN_SWEEP_HEIGHT", 200)
     # The sweep covers 62% of the line.
-    assert swept_seconds < 0.65 * measure_shortest_proposal()
+    assert swept_seconds < 0.63 * measure_shortest_proposal()
 
 
 def test_a_leaf_gets_its_model_in_the_packet_of_the_commit(monkeypatch):

@@ -8,6 +8,7 @@ from meshfl.device import proposal_parts
 from meshfl.device.proposal_parts import ProposalRelay
 from meshfl.errors import ProtocolError
 from meshfl.mesh.link import Link, LinkOptions
+from meshfl.mesh.link_quality import LinkQuality
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.mesh_messages import Wake, WaveHeader
@@ -46,7 +47,7 @@ def test_a_relay_forwards_each_part_before_the_next_arrives():
 
 
 def test_a_part_fills_one_packet():
-    link = Link(LinkOptions(), 1, 0.0)
+    link = Link(LinkOptions(), 1, LinkQuality(0.0), 0.0)
     link.queue_message(encode_message(send_proposal(4000)[1][0]))
     assert len(link.take_packets(0.0, 10_000)) == 1
 

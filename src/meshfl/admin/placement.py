@@ -65,6 +65,7 @@ class Placement:
     border_nodes: Mapping[int, list[int]] = field(default_factory=dict)
     # By device identifier.
     weather_zones: Mapping[str, str] = field(default_factory=dict)
+    is_surveyed: bool = False
 
     def get_neighbors(self, index: int) -> tuple[int, ...]:
         return tuple(self._get_link_targets(range(index, index + 1)).tolist())
@@ -81,7 +82,8 @@ class Placement:
         uplinks = [tuple(row[:count]) for row, count in zip(rows.tolist(), counts, strict=True)]
         device_ids = self.device_ids[indexes.start : indexes.stop]
         zones = map(self.weather_zones.get, device_ids, repeat(""))
-        return list(map(DeviceSpec, indexes, device_ids, neighbors, ranks, uplinks, hints, zones))
+        columns = indexes, device_ids, neighbors, ranks, uplinks, hints, zones
+        return list(map(DeviceSpec, *columns, repeat(self.is_surveyed)))
 
     def get_nodes(self, indexes: Integers | Sequence[int]) -> Integers:
         """Return the node that hosts each of `indexes`."""
@@ -167,6 +169,7 @@ def plan_placement(
         uplinks=uplinks,
         cluster_uplinks=cluster_uplinks,
         weather_zones=weather_zones or {},
+        is_surveyed=not link_survey.is_empty,
     )
 
 

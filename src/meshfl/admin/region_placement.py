@@ -127,6 +127,7 @@ def join_placements(regions: Sequence[PlacedRegion]) -> Placement:
         uplinks=join_indexes("uplinks"),
         cluster_uplinks=join_indexes("cluster_uplinks"),
         border_nodes=placements[0].border_nodes,
+        is_surveyed=placements[0].is_surveyed,
     )
 
 

@@ -68,6 +68,10 @@ class GroupCommit:
         is_in_flight = self._in_flight is not None and index in self._in_flight.states
         return is_in_flight or index in self._queued
 
+    def list_written_indexes(self) -> list[int]:
+        """Return the devices whose states are in the batch in flight."""
+        return list(self._in_flight.states) if self._in_flight else []
+
     def adopt_empty_state(self, index: int) -> bool:
         """Let a wiped device start before its write. Return False for any other device.
 

@@ -13,12 +13,13 @@ from meshfl.errors import ProtocolError
 from meshfl.mesh.link import LinkOptions
 from meshfl.mesh.links import LinkEvent, Links
 from meshfl.protocol.frames import Envelope, decode_message, encode_message
-from meshfl.protocol.mesh_messages import LinkStall
+from meshfl.protocol.mesh_messages import LinkSampled, LinkStall
 from meshfl.protocol.messages import LinkDown, LinkUp, Message
 from meshfl.protocol.packets import Packet
 from meshfl.protocol.workload import Aggregation
 
 _EVENT_MESSAGES: dict[LinkEvent, Message] = {
+    LinkEvent.SAMPLED: LinkSampled(),
     LinkEvent.UP: LinkUp(),
     LinkEvent.DOWN: LinkDown(),
     LinkEvent.STALLED: LinkStall(is_stalled=True),

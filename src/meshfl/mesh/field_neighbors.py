@@ -5,9 +5,10 @@ beacon, path reply and census states the sender's. Contacting a neighbor costs a
 device estimates what it has not measured, and there the planned uplinks serve as a hint.
 """
 
+import math
 from collections.abc import Container, Sequence
 
-from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, RETRY_COST
+from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, LOSSY_COST, RETRY_COST
 from meshfl.mesh.neighbors import CANDIDATE_BATCH_SIZE, Neighbors
 from meshfl.mesh.position import ATTACHED
 from meshfl.mesh.waves import Waves
@@ -15,9 +16,11 @@ from meshfl.protocol.effects import Port
 from meshfl.protocol.round_messages import Census
 from meshfl.protocol.settings import DeviceSpec
 
+UNUSED_LINK_COST = 2 * HOP_COST
+
 
 class FieldNeighbors(Neighbors):
-    __slots__ = ("_parent_path_cost", "_path_costs", "_port")
+    __slots__ = ("_parent_path_cost", "_path_costs", "_port", "_unused_link_cost")
 
     def __init__(self, spec: DeviceSpec, waves: Waves, port: Port) -> None:
         super().__init__(spec, waves)
@@ -25,10 +28,32 @@ class FieldNeighbors(Neighbors):
         # By neighbor, the newest cost that it stated in this tree, and the time of that.
         self._path_costs: dict[int, tuple[int, float]] = {}
         self._parent_path_cost = 0
+        self._unused_link_cost = UNUSED_LINK_COST
 
     def list_uplinks(self) -> Sequence[int]:
-        """Each silent uplink would cost 10 s, so the backups are solicited together instead."""
-        return (self.spec.uplinks or ())[:1]
+        """Return the cheapest, and among equals a sampled one: the others may be dead.
+
+        If it is silent, the others are solicited together.
+        """
+        is_sampled = self._port.is_link_sampled
+        uplinks = self.spec.uplinks or ()
+        return sorted(uplinks, key=lambda n: (self._estimate_link_cost(n), not is_sampled(n)))[:1]
+
+    def review_samples(self) -> None:
+        """An unused link is expected to cost the mean of the sampled ones and UNUSED_LINK_COST.
+
+        So a device whose links are all lossy does not search for a better one.
+        """
+        costs = [
+            min(self._port.compute_link_cost(n) or 0, RETRY_COST) for n in self._list_sampled()
+        ]
+        mean_cost = (UNUSED_LINK_COST + sum(costs)) // (1 + len(costs))
+        self._unused_link_cost = max(UNUSED_LINK_COST, mean_cost)
+
+    def may_sample(self) -> bool:
+        """A larger subtree justifies more handshakes: a leaf has 3, and a doubling adds one."""
+        max_count = CANDIDATE_BATCH_SIZE + math.log2(max(1, self._waves.measure_subtree()[0]))
+        return len(self._list_sampled()) < int(max_count)
 
     def record_path_cost(self, neighbor: int, path_cost: int) -> None:
         self._path_costs[neighbor] = path_cost, self._port.get_time()
@@ -40,6 +65,9 @@ class FieldNeighbors(Neighbors):
     def has_poor_link(self, neighbor: int) -> bool:
         """Return whether the link costs more than two stalls do."""
         return (self._port.compute_link_cost(neighbor) or 0) > 2 * RETRY_COST
+
+    def has_lossy_link(self, neighbor: int) -> bool:
+        return (self._port.compute_link_cost(neighbor) or 0) >= LOSSY_COST
 
     def compute_path_cost(self) -> int:
         position = self._waves.position
@@ -79,6 +107,9 @@ class FieldNeighbors(Neighbors):
         absent = super().choose_absent(absent_bounds, draw, required)
         return [link for link in absent if link in required or link == absent[draw % len(absent)]]
 
+    def _list_sampled(self) -> list[int]:
+        return list(filter(self._port.is_link_sampled, self.links))
+
     def _get_parent_path_cost(self) -> int:
         """An orphan keeps that of its former parent."""
         if stated := self._path_costs.get(self._waves.position.parent):
@@ -92,8 +123,8 @@ class FieldNeighbors(Neighbors):
         return self._get_parent_path_cost() + (0 if self._get_plan_bonus(neighbor) else HOP_COST)
 
     def _estimate_link_cost(self, neighbor: int) -> int:
-        """Include the plan's bonus. A link that was never used counts as two hops."""
-        cost = self._port.compute_link_cost(neighbor) or 2 * HOP_COST
+        """Include the plan's bonus."""
+        cost = self._port.compute_link_cost(neighbor) or self._unused_link_cost
         return cost - self._get_plan_bonus(neighbor)
 
     def _get_plan_bonus(self, neighbor: int) -> int:

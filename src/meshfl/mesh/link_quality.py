@@ -8,17 +8,33 @@ HOP_COST = 4
 RETRY_COST = 10 * HOP_COST
 # Keeps the first retries of a link from dominating its estimate.
 PRIOR_PACKET_COUNT = 8
+# A lost echo counts as this many retries. A link that loses a short packet loses long ones more
+# often, and a message of several packets waits for each.
+ECHO_RETRY_COUNT = 8
+# From this cost on, a device looks for another parent in each wave, and not only in a pause.
+LOSSY_COST = 3 * HOP_COST
 # All counts halve in this time, so that a link which was abandoned is eventually tried again.
 HALF_LIFE_SECONDS = 7200.0
 
 
 class LinkQuality:
-    __slots__ = ("_decay_time", "packet_count", "retry_count", "stall_count")
+    __slots__ = ("_decay_time", "is_sampled", "packet_count", "retry_count", "stall_count")
 
     def __init__(self, now: float) -> None:
         # The acknowledged packets, and the retries that they needed.
         self.packet_count = self.retry_count = self.stall_count = 0.0
         self._decay_time = now
+        self.is_sampled = False
+
+    def add_sample(self, request_count: int, lost_count: int) -> None:
+        """The first loss is not counted, since a good link has one in every seventh sample."""
+        self.packet_count += request_count - lost_count
+        self.retry_count += ECHO_RETRY_COUNT * max(0, lost_count - 1)
+        self.is_sampled = True
+
+    def restore_cost(self, cost: int) -> None:
+        """Adopt the cost that a sampled link had in an earlier boot. It decays like a stall."""
+        self.stall_count, self.is_sampled = (cost - HOP_COST) / RETRY_COST, True
 
     def compute_cost(self, now: float) -> int:
         factor = 0.5 ** (max(0.0, now - self._decay_time) / HALF_LIFE_SECONDS)

@@ -129,6 +129,9 @@ class Repair:
     def is_replacing_parent(self) -> bool:
         return self._search is not None and not self._search.request.load
 
+    def is_searching(self) -> bool:
+        return self._search is not None
+
     def end_search(self) -> None:
         self._search = None
 
@@ -272,4 +275,4 @@ class Repair:
 
     def _answer_deferred(self, limit: float, is_broken: bool) -> None:
         reply = self._build_reply(limit, self._waves.position.level, is_broken)
-        self._port.multicast(self._deferred.pop(limit).sources, reply)
+        self._port.multicast(list(self._deferred.pop(limit).sources), reply)

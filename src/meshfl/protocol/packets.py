@@ -11,7 +11,10 @@ Unsigned = Annotated[int, Meta(ge=0, lt=1 << 48)]
 
 
 class Packet(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False, tag=0):
-    """See meshfl.mesh.links. A packet whose `sequence` is 0 is not retransmitted."""
+    """See meshfl.mesh.links. A packet whose `sequence` is 0 is not retransmitted.
+
+    If such a packet has a fragment, it is an echo or its request; see meshfl.mesh.link_sample.
+    """
 
     # Random; changes when the sender restarts or gives the link up.
     incarnation: Unsigned

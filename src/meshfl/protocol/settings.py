@@ -74,6 +74,8 @@ class DeviceSpec(Struct, frozen=True, array_like=True):
     cluster_uplinks: bytes = b""
     # Selects the device's rows of the weather. The empty zone is that of a file without zones.
     weather_zone: str = ""
+    # `uplinks` were planned on a link survey, so the device need not measure their loss.
+    has_surveyed_uplinks: bool = False
 
     def list_cluster_uplinks(self, cluster_index: int) -> tuple[int, ...] | None:
         if not self.cluster_uplinks:
