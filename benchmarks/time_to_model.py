@@ -148,7 +148,7 @@ def format_timeline(observer: Observer) -> str:
     waves = ", ".join(
         f"{wave.kind} {seconds - wave.duration_seconds:.2f}-{seconds:.2f}"
         for seconds, wave in observer.waves
-        if 2 * wave.tree_size > observer.device_count
+        if 2 * wave.tree_size > observer.device_count and len(observer.list_regions()) == 1
     )
     rounds = ", ".join(f"{r.duration_seconds:.2f}" for r in observer.rounds)
     return f"Timeline (s): {waves}\nRounds (s): {rounds}"

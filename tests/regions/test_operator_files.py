@@ -135,3 +135,12 @@ def test_two_copies_give_the_new_nodes_of_two_regions_different_names(create_tow
 def test_recover_needs_a_region(create_towns):
     with pytest.raises(InputError, match="several regions; pass one of 'a', 'b' with --region"):
         create_towns([4, 4], 2).run_command("recover")
+
+
+def test_a_fleet_of_one_region_does_not_pretend_to_create_another(create_towns):
+    fleet = create_towns([4], 1)
+    path, neighbor_id = fleet.directory / "new.csv", fleet.towns[0][0]
+    with pytest.raises(InputError, match="has no region 'b'"):
+        fleet.run_command("device", "enroll", "new", "--neighbors", neighbor_id, "--region", "b")
+    path.write_text(f"device_id,neighbors,region\nnew,{neighbor_id},b")
+    assert "the column region is unused" in fleet.run_command("device", "enroll", "--from", path)

@@ -83,6 +83,7 @@ def run_enroll(
     from meshfl.admin.life_cycle import NewDevice
     from meshfl.admin.mesh_graph import find_unattached_devices
     from meshfl.admin.regional_life_cycle import enroll_devices, find_reusable_identifiers
+    from meshfl.admin.registry import select_regions
     from meshfl.client.status import format_names
     from meshfl.node.config import RATINGS_FILE
 
@@ -91,6 +92,7 @@ def run_enroll(
         raise InputError("give either DEVICE_ID with --neighbors, or --from FILE")
     with change_fleet(state, urls) as changes:
         if not any(changes.region_names):
+            select_regions(state, region)
             changes.open_region("")
         known_ids, revoked_ids = changes.list_all_device_ids(), find_reusable_identifiers(changes)
         if path:
@@ -104,6 +106,10 @@ def run_enroll(
                     else "at the end of"
                 )
                 print(f"New nodes are {location} {state / 'nodes.json'}, in the file's order.")
+            if not entries[0].region and any(device.region for device in devices):
+                typer.echo(
+                    "warning: the fleet has one region, so the column region is unused", err=True
+                )
             pairs = zip(devices, entries, strict=True)
             if configs := {e.config for d, e in pairs if d.node_name and d.rating_kw}:
                 _report_ratings(sorted(Path(config).with_name(RATINGS_FILE) for config in configs))
