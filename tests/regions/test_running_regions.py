@@ -164,7 +164,8 @@ def test_up_applies_faults_in_every_region(tmp_path):
     )
     assert [cluster.member_count for cluster in report.clusters] == [30, 30]
     histories = [(tmp_path / f"state/node-{node}/history.jsonl").read_text() for node in (0, 5)]
-    assert [history.count('"type":"start"') for history in histories] == [2, 2]
+    assert histories[0].count('"type":"boot"') == 2
+    assert '"devices":[29],"event":{"type":"start"' in histories[1]
     assert run_json("verify", tmp_path / "state")["status"] == "passed"
 
 
