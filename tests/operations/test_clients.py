@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 import sys
+from base64 import b64encode
 from contextlib import closing
 from http.client import HTTPConnection
 from pathlib import Path
@@ -17,6 +18,7 @@ import pytest
 
 from meshfl.api import InputError, MeshflError, NodeClient, NodeError
 from meshfl.node.config import read_config
+from meshfl.node.credentials import Credentials
 from meshfl.node.http.api import NodeApi
 from tests.operations.mock_nodes import PAUSE_REASON, MockNodes
 from tests.support.commands import run_command, run_json
@@ -162,7 +164,12 @@ def test_responses_match_the_openapi_document(running_fleet, document):
             schema = schema | {"components": document["components"]}
             jsonschema.validate(json.loads(content), schema)
 
-    bodies = {"/v1/changes/search": {"token": 1, "query": ""}}
+    certificate = Credentials(running_fleet.get_directory(0)).certificate
+    delivery = {
+        "certificate": b64encode(certificate.der_bytes).decode(),
+        "index": certificate.devices[0],
+    }
+    bodies = {"/v1/changes/search": {"token": 1, "query": ""}, "/v1/changes/certificate": delivery}
     for template in document["paths"]:
         check_response(template, 200, body=bodies.get(template, ()))
         if "{" in template:

@@ -1,8 +1,12 @@
 """Enrollments and revocations that travel through the simulated mesh."""
 
+from random import Random
+from unittest.mock import patch
+
 import pytest
 
 from meshfl.faults.actions import ReplaceDevice, SetCuts, SetDeviceRunning
+from meshfl.mesh.contact import NeighborContact
 from meshfl.simulator.light_fleet import LightFleet
 from tests.support.simulated_fleet import (
     check_promises,
@@ -11,6 +15,7 @@ from tests.support.simulated_fleet import (
     start_simulation,
 )
 
+CONTACT_NEIGHBOR = NeighborContact._contact_neighbor
 FLEET = LightFleet(40, 5, group_count=1, mean_degree=8, round_interval_seconds=900)
 
 
@@ -49,6 +54,71 @@ def test_on_radio_every_device_and_every_blank_disk_downloads_each_change():
     change_bytes = sum(map(len, simulation.signed_changes))
     assert spread_bytes[1] - spread_bytes[0] > FLEET.device_count * change_bytes
     assert wipe_bytes[1] - wipe_bytes[0] > change_bytes
+
+
+def list_holders(simulation, index):
+    processes = simulation._get_processes().values()
+    return [
+        device
+        for process in processes
+        for device in process.host.specs
+        if process.host.get_device(device)
+        and index in process._changes.get_enrollments(device).indexes
+    ]
+
+
+def set_running(simulation, index, is_running, wipe=False):
+    [node] = (node for node, host in simulation.get_hosts().items() if index in host.specs)
+    simulation.apply_action(SetDeviceRunning(node, index, is_running, wipe=wipe))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_on_radio_three_devices_hold_each_body_through_replacements_and_blank_disks(seed):
+    fleet, random = LightFleet(60, 3, mean_degree=6, round_interval_seconds=900), Random(seed)
+    with start_simulation(fleet, "wisun-150", seed=seed, change_batch_seconds=0) as simulation:
+        simulation.run_for(300)
+        for _ in range(5):
+            simulation.apply_action(ReplaceDevice(random.randrange(60)))
+            simulation.run_for(300)
+            present = simulation.get_statuses().keys()
+            holder = random.choice(list_holders(simulation, max(present)))
+            set_running(simulation, holder, False)
+            set_running(simulation, holder, True, wipe=True)
+            simulation.run_for(1000)
+            for index in present - range(60):
+                assert 3 <= len(list_holders(simulation, index)) < 20
+        for index in simulation.revoked_devices:
+            assert not list_holders(simulation, index)
+    check_promises(simulation)
+
+
+def test_on_radio_the_traffic_of_a_distant_device_does_not_grow_with_a_batch():
+    fleet, added_bytes = LightFleet(200, 1, mean_degree=6, round_interval_seconds=3600), []
+    for count in (1, 12):
+        with start_simulation(fleet, "wisun-150", change_batch_seconds=600) as simulation:
+            simulation.run_for(1000)
+            for site in range(count):
+                simulation.apply_action(ReplaceDevice(2 * site))
+            simulation.run_for(590)
+            previous = list(map(simulation.get_hosts()[0].get_sent_bytes, range(100, 200)))
+            simulation.run_for(100)
+            current = map(simulation.get_hosts()[0].get_sent_bytes, range(100, 200))
+            added_bytes.append((sum(current) - sum(previous)) / 100)
+    assert 0 < added_bytes[1] < added_bytes[0] + 100
+
+
+def test_a_new_device_tries_a_dead_neighbor_once_per_round():
+    with start_simulation(LightFleet(40, 1, round_interval_seconds=900), "wisun-150") as simulation:
+        simulation.run_for(200)
+        host = simulation.get_hosts()[0]
+        dead = next(i for i in host.specs[20].neighbors if not host.get_device(i).waves.children)
+        set_running(simulation, dead, False)
+        simulation.enroll_device(20)
+        simulation.run_for(300)
+        with patch.object(NeighborContact, "_contact_neighbor", autospec=True) as contact:
+            contact.side_effect = CONTACT_NEIGHBOR
+            simulation.run_for(3 * 900)
+    assert 2 <= sum(call.args[1] == dead for call in contact.call_args_list) <= 3
 
 
 def test_a_new_device_opens_a_session_with_each_neighbor():

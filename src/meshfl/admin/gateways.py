@@ -124,11 +124,16 @@ def wait_for_revocations(gateways: Sequence[Gateway]) -> RevocationStatus:
     return status
 
 
+def create_clients(state: OperatorState, urls: Sequence[str]) -> list[NodeClient]:
+    token = files.decode_file(state.state_directory / files.API_TOKEN_FILE, bytes.decode).strip()
+    return [
+        NodeClient(url, token, state.state_directory / files.CA_CERTIFICATE_FILE) for url in urls
+    ]
+
+
 def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gateway]:
     """Return some running nodes of this region, in the order of `urls` or else of nodes.json."""
     urls = urls or [entry.api_url for entry in state.entries]
-    token = files.decode_file(state.state_directory / files.API_TOKEN_FILE, bytes.decode).strip()
-    ca_file = state.state_directory / files.CA_CERTIFICATE_FILE
     authority_hash = hash_certificate(state.authority.encode_certificate().decode())
 
     def reach_node(client: NodeClient) -> Gateway | None:
@@ -142,7 +147,7 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
     urls = list(dict.fromkeys(urls))
     with ThreadPoolExecutor(GATEWAY_COUNT) as executor:
         for start in range(0, len(urls), GATEWAY_COUNT):
-            group = [NodeClient(url, token, ca_file) for url in urls[start : start + GATEWAY_COUNT]]
+            group = create_clients(state, urls[start : start + GATEWAY_COUNT])
             if gateways := list(filter(None, executor.map(reach_node, group))):
                 return gateways
     return []

@@ -1,7 +1,6 @@
 """`meshfl device`."""
 
 import shlex
-from collections import defaultdict
 from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -19,6 +18,7 @@ from meshfl.cli.operator_options import (
     format_region_label,
     report_publication,
 )
+from meshfl.cli.renew_command import run_renew
 from meshfl.client.regions import RegionLoop
 from meshfl.errors import InputError
 
@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 app = typer.Typer(no_args_is_help=True, help="Inspect or change the devices of a running fleet.")
 app.command("list")(run_list)
 app.command("show")(run_show)
+app.command("renew")(run_renew)
 
 DeviceArgument = Annotated[
     str, typer.Argument(metavar="DEVICE_ID", help="Identifier of the device.")
@@ -300,38 +301,3 @@ def run_publish(
     outcomes = loop.map_regions(publish_region)
     loop.check_errors()
     raise typer.Exit(0 if all(outcomes.values()) else 1)
-
-
-@app.command("renew")
-def run_renew(
-    state: StateOption,
-    nodes: Annotated[
-        list[str] | None,
-        typer.Option("--node", metavar="NAME", help="May be repeated. Default: all nodes."),
-    ] = None,
-    days: Annotated[
-        int | None, typer.Option(min=1, max=10_000, help="Validity from now. Default: 5 years.")
-    ] = None,
-    urls: UrlOption = None,
-) -> None:
-    """Write new certificates for the nodes' present keys."""
-    from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS
-    from meshfl.admin.life_cycle import renew_certificates
-    from meshfl.admin.regional_changes import open_regional_changes
-    from meshfl.admin.regional_life_cycle import map_node_regions
-
-    with open_regional_changes(state, urls or ()) as changes:
-        node_regions, groups, paths = map_node_regions(state), defaultdict(list), []
-        for node in nodes or ():
-            groups[node_regions.get(node, changes.region_names[0])].append(node)
-        for name, operator in changes.open_regions(groups or changes.region_names).items():
-            paths += renew_certificates(operator, groups[name], days or DEFAULT_VALIDITY_DAYS)
-    print(*paths, sep="\n")
-    print("Copy each file into its node's directory. A running node loads it within seconds.")
-    for change in (change for change in changes.changes.values() if not change.gateways):
-        typer.echo(
-            f"warning: {format_region_label(change)}no running node was reached; a key that "
-            "another copy of the state directory has revoked stays refused with its new "
-            "certificate",
-            err=True,
-        )

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from meshfl.archive.wire.messages import MAX_VERSION
-from meshfl.client import enrollments, schema, weather
+from meshfl.client import certificates, enrollments, schema, weather
 from meshfl.client.node import FORWARDED_PATHS, ROUTE_PARAMETER
 from meshfl.inspection.wire.messages import MAX_ROUTE_LENGTH
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
@@ -232,6 +232,13 @@ OPERATIONS = (
         "Deliver weather that `meshfl fleet weather` signed",
         weather.WeatherReceipt,
         request=weather.WeatherPage,
+    ),
+    Operation(
+        "postCertificate",
+        certificates.CERTIFICATE_PATH,
+        "Deliver a renewed certificate to any node; repeat the request while it answers 202",
+        certificates.CertificateReceipt,
+        request=certificates.CertificateDelivery,
     ),
     Operation("getMetrics", "/metrics", "Prometheus metrics", TEXT),
     Operation("getHealth", "/healthz", "Liveness", schema.Health),

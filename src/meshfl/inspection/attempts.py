@@ -9,12 +9,12 @@ from functools import partial
 
 from meshfl.inspection.relay import QueryRelay, compute_limits
 from meshfl.inspection.wire.messages import (
-    DeviceQuery,
     InspectionRequest,
     Query,
     QueryFailure,
     QueryResult,
     ResultCallback,
+    get_target_index,
 )
 from meshfl.protocol.effects import Port
 
@@ -56,7 +56,7 @@ class QueryAttempts:
         self._failure = result
         if result.cause in ("link_down", "no_border"):
             self._lost_relay_count += 1
-            is_own_link = self._query == DeviceQuery(result.link[1])
+            is_own_link = get_target_index(self._query) == result.link[1]
             if is_own_link or self._lost_relay_count >= MAX_LOST_RELAY_COUNT:
                 self._finish_query(result)
 

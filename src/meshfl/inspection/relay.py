@@ -31,6 +31,7 @@ from meshfl.inspection.wire.messages import (
     RegionRequest,
     RegionResponse,
     ResultCallback,
+    get_target_index,
 )
 from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.draws import draw_integer
@@ -124,12 +125,13 @@ class QueryRelay:
     def handle_request(self, request: InspectionRequest, on_result: ResultCallback) -> None:
         """Call `on_result` at most once, possibly before this returns."""
         query, now = request.query, self._port.get_time()
-        log = self._device.get_absence_log()
+        log, target = self._device.get_absence_log(), get_target_index(query)
+        is_here = target in (NO_DEVICE, self._port.index)
         if not self._take_token(now):
             on_result(QueryFailure("busy"))
         elif query == DeviceQuery(self._port.index):
             on_result(self._device.build_report())
-        elif isinstance(query, RegionRequest) and not query.route:
+        elif isinstance(query, RegionRequest) and not query.route and is_here:
             self._port.serve_request(query, on_result)
         elif log is None and not request.is_descending:
             self._forward_request(self._tree.parent, request, on_result)
@@ -137,13 +139,13 @@ class QueryRelay:
             on_result(log.build_page(query.start_index, now) if log else QueryFailure("no_route"))
         elif isinstance(query, BorderQuery):
             on_result(BorderList(tuple(sorted(self._device.list_border_devices()))))
-        elif isinstance(query, RegionRequest):
+        elif isinstance(query, RegionRequest) and query.route:
             self._descend_to_border(request.nonce, query, on_result)
-        elif log and (failure := log.explain_absence(query.index, now)):
+        elif log and (failure := log.explain_absence(target, now)):
             on_result(failure)
         else:
             descending = InspectionRequest(request.nonce, True, query)
-            self._forward_request(self.find_next_hop(query.index), descending, on_result)
+            self._forward_request(self.find_next_hop(target), descending, on_result)
 
     def _descend_to_border(
         self, nonce: int, query: RegionRequest, on_result: ResultCallback

@@ -38,6 +38,7 @@ from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.neighbor_contact import is_tree_neighbor
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
+from meshfl.node.renewals import Renewals
 from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
 from meshfl.node.transport.change_driver import PeerSession, describe_conflict
 from meshfl.node.transport.selection import create_transport
@@ -87,6 +88,8 @@ class Node:
             self.changes,
             self,
         )
+        self.renewals = Renewals(self.credentials, stores.state, self.state_writer.submit_batch)
+        self.transport.renewals = self.renewals
         self.forecasting: Forecasting | None = None
         if workload_factory:
             workload = workload_factory(config.settings, specs)
@@ -141,6 +144,7 @@ class Node:
             if is_term_known and self.host.is_replaced():
                 self.request_stop(self._build_revocation_error())
             self.credentials.reload_certificate()
+            self.renewals.delete_revoked(self.changes.is_revoked)
             self.host.health.revoked_peers = self.transport.list_revoked_peers()
             for store in self._stores:
                 store.is_log_restart_paused = is_being_copied(store.path)

@@ -45,11 +45,14 @@ class NodeCertificate:
 
     def has_newer_key(self, other: "NodeCertificate") -> bool:
         """Return False for a renewal of the key of `other`, even if it raised `key_serial`."""
-        # Imported here because most nodes never see a duplicate.
+        return self.key_serial > other.key_serial and not self.has_same_key(other)
+
+    def has_same_key(self, other: "NodeCertificate") -> bool:
+        # Imported here because most nodes never see a duplicate or a renewal.
         from cryptography.x509 import load_der_x509_certificate
 
         keys = [load_der_x509_certificate(item.der_bytes).public_key() for item in (self, other)]
-        return self.key_serial > other.key_serial and keys[0] != keys[1]
+        return self.name == other.name and keys[0] == keys[1]
 
     def describe_expiry(self) -> str | None:
         """Return a warning, from EXPIRY_WARNING_SECONDS before the expiry."""
@@ -59,10 +62,7 @@ class NodeCertificate:
         event = (
             f"expired on {date}, so peers refuse it" if self.is_expired else f"expires on {date}"
         )
-        return (
-            f"the node's certificate {event}; "
-            f"run `meshfl device renew` and install the new {CERTIFICATE_FILE}"
-        )
+        return f"the node's certificate {event}; run `meshfl device renew`"
 
 
 def format_device_grant(devices: range) -> str:
@@ -85,6 +85,22 @@ def parse_certificate(connection: ssl.SSLObject) -> NodeCertificate:
         devices=parse_device_grant(value for _, value in fields.get("subjectAltName", ())),
         expiry_unix_seconds=ssl.cert_time_to_seconds(fields["notAfter"]),
         der_bytes=connection.getpeercert(binary_form=True) or b"",
+    )
+
+
+def decode_certificate(der_bytes: bytes) -> NodeCertificate:
+    """The fleet's authority must have issued it to a node."""
+    from cryptography import x509
+
+    certificate = x509.load_der_x509_certificate(der_bytes)
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    (common_name,) = certificate.subject
+    return NodeCertificate(
+        name=str(common_name.value),
+        serial=certificate.serial_number,
+        devices=parse_device_grant(names.get_values_for_type(x509.UniformResourceIdentifier)),
+        expiry_unix_seconds=certificate.not_valid_after_utc.timestamp(),
+        der_bytes=der_bytes,
     )
 
 
@@ -114,6 +130,8 @@ class Credentials:
     def __init__(self, directory: Path, region_name: str = "") -> None:
         self.directory, self._region_name = directory, region_name
         self.renewal_callbacks: list[Callable[[], None]] = []
+        # Whether a handshake completes with an expired peer, which the transport then refuses.
+        self.accepts_expired_peers = False
         self._logged_warning: str | None = None
         try:
             self.authority_pem = (directory / CA_CERTIFICATE_FILE).read_text()
@@ -160,6 +178,32 @@ class Credentials:
             callback()
         self.certificate = renewed
         logger.info("loaded the certificate with serial number %d", renewed.serial)
+
+    def accept_expired_peers(self, is_accepted: bool) -> None:
+        if is_accepted != self.accepts_expired_peers:
+            self.accepts_expired_peers = is_accepted
+            for context in (self.dial_context, self.accept_context):
+                context.verify_flags ^= VERIFY_NO_CHECK_TIME
+            for callback in self.renewal_callbacks:
+                callback()
+
+    def verify_certificate(self, der_bytes: bytes) -> NodeCertificate:
+        """Raise ProtocolError unless the fleet's authority issued it to a node."""
+        from cryptography import exceptions, x509
+
+        authority = x509.load_pem_x509_certificate(self.authority_pem.encode())
+        try:
+            x509.load_der_x509_certificate(der_bytes).verify_directly_issued_by(authority)
+            return decode_certificate(der_bytes)
+        except (
+            ValueError,
+            TypeError,
+            x509.InvalidVersion,
+            x509.ExtensionNotFound,
+            exceptions.InvalidSignature,
+            exceptions.UnsupportedAlgorithm,
+        ):
+            raise ProtocolError("this is no certificate of a node of this fleet") from None
 
     def verify_signature(self, payload: bytes, signature: bytes) -> None:
         payload = bind_payload(self._region_name, payload)

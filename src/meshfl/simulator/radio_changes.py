@@ -4,7 +4,6 @@ The devices of a simulated node share one host, which applies a change once any 
 """
 
 import math
-import sys
 from collections.abc import Callable, Iterable
 from functools import partial
 from heapq import heappop, heappush
@@ -94,12 +93,6 @@ class RadioChanges(NodeChanges):
 
     def get_enrollments(self, device: int) -> EnrollmentStore:
         return self._get_boot(device).exchange.store
-
-    def poll_search(self, device: int, token: int, query: bytes, now: float) -> list[bytes]:
-        """Return the new results of an operator's search through `device`."""
-        exchange, self.next_deadline = self._get_boot(device).exchange, now
-        self._schedule(now, partial(self._send_device_messages, device))
-        return exchange.poll_search(token, query, 0, sys.maxsize, now)
 
     def is_retired(self, holder: Holder) -> bool:
         return self._log.is_retired(holder)

@@ -55,7 +55,7 @@ class BorderQuery(WireStruct, frozen=True, tag=3):
 
 
 class RegionRequest(WireStruct, frozen=True, tag=4):
-    """An HTTP request for a node of another region; see meshfl.node.http.forwarding."""
+    """An HTTP request for another node; see meshfl.node.http.forwarding."""
 
     # The regions that it has yet to enter.
     route: Annotated[tuple[str, ...], Meta(max_length=MAX_ROUTE_LENGTH)]
@@ -65,6 +65,8 @@ class RegionRequest(WireStruct, frozen=True, tag=4):
     body: ForwardedBody
     # The device whose border link the root has selected.
     border_index: int = NO_DEVICE
+    # The device of the last region whose node must answer. By default, the first node does.
+    device_index: int = NO_DEVICE
 
 
 class DeviceReport(WireStruct, frozen=True, tag=1):
@@ -118,6 +120,13 @@ class RegionResponse(WireStruct, frozen=True, tag=5):
 Query = DeviceQuery | AbsenceQuery | BorderQuery | RegionRequest
 QueryResult = DeviceReport | AbsencePage | BorderList | RegionResponse | QueryFailure
 ResultCallback = Callable[[QueryResult], None]
+
+
+def get_target_index(query: Query) -> int:
+    """Return the device of this region that must answer, or NO_DEVICE."""
+    if isinstance(query, RegionRequest) and not query.route:
+        return query.device_index
+    return query.index if isinstance(query, DeviceQuery) else NO_DEVICE
 
 
 class InspectionRequest(WireStruct, frozen=True, tag=100):

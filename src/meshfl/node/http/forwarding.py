@@ -44,6 +44,11 @@ async def forward_request(
         query = msgspec.convert((RegionRequest.__struct_config__.tag, *fields), RegionRequest)
     except msgspec.ValidationError as error:
         raise InputError(f"the request cannot cross a border: {error}") from None
+    return await relay_request(query, queries, f"region {route[-1]!r}")
+
+
+async def relay_request(query: RegionRequest, queries: MeshQueries, target: str) -> web.Response:
+    """Return the response of `target`, or 202 until it has arrived."""
     result, _ = await queries.poll_query(query)
     if result is None:
         return build_error(HTTPStatus.ACCEPTED, "the request is under way; repeat it")
@@ -51,7 +56,7 @@ async def forward_request(
         content_type = "application/json" if result.is_json else None
         return web.Response(status=result.status, body=result.body, content_type=content_type)
     reason = FAILURE_REASONS[result.cause if isinstance(result, QueryFailure) else "no_route"]
-    raise web.HTTPGatewayTimeout(text=f"region {route[-1]!r} is unreachable: {reason}")
+    raise web.HTTPGatewayTimeout(text=f"{target} is unreachable: {reason}")
 
 
 class ForwardedServer:

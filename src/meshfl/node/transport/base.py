@@ -15,6 +15,7 @@ from meshfl.node.addresses import parse_address
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
+from meshfl.node.renewals import Renewals
 from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.compatibility import NodeLevels, check_compatibility
 from meshfl.node.transport.dialing import resolves_to_host
@@ -62,6 +63,7 @@ class Transport(ABC):
     duplicates: DuplicateDetector[Any]
     # None on field links, where the link layer reports each stalled neighbor.
     suspension: PeerSuspension | None = None
+    renewals: Renewals | None = None
 
     def __init__(
         self,
@@ -214,6 +216,12 @@ class Transport(ABC):
             self.record_refusal(f"cannot resolve {address} of {name}: {error.strerror}")
         else:
             logger.log(level, "cannot reach %s at %s: %s", name, address, str(error) or "no answer")
+
+    def _find_renewal(self, certificate: NodeCertificate) -> bytes | None:
+        """A renewal cannot undo a revocation, but a revoked peer gets none anyway."""
+        if self.renewals is None or self._changes.is_revoked(certificate):
+            return None
+        return self.renewals.find_renewal(certificate)
 
     def _check_identity(self, certificate: NodeCertificate, dialed_name: str | None) -> None:
         if dialed_name not in (None, certificate.name):

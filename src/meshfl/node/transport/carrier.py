@@ -73,13 +73,16 @@ class Carrier(ABC):
     ) -> None:
         self.listener = listener
         self._resolver = Resolver()
-        self._directory, self._protocol_names = credentials.directory, protocol_names
+        self._credentials, self._protocol_names = credentials, protocol_names
         self._load_context()
         credentials.renewal_callbacks.append(self._load_context)
 
     def _load_context(self) -> None:
         self.context = build_context(
-            self._directory, self._protocol_names, is_datagram=self.is_datagram
+            self._credentials.directory,
+            self._protocol_names,
+            is_datagram=self.is_datagram,
+            accepts_expired=self._credentials.accepts_expired_peers,
         )
 
     @abstractmethod

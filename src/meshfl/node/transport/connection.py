@@ -37,6 +37,8 @@ class FrameKind(IntEnum):
     REVOKED = 7
     # A frame of meshfl.host.border_router.
     BORDER = 8
+    # A later certificate of the receiver's key; see meshfl.node.renewals.
+    RENEWAL = 9
 
 
 def encode_frame(kind: FrameKind, payload: bytes = b"") -> bytes:

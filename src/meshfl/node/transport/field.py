@@ -245,6 +245,8 @@ class FieldTransport(Transport):
         link_level = self._get_link_level(session)
         if link_level and self._changes.is_revoked(session.certificate):
             self._send_control_record(session, encode_record(RecordKind.REVOKED, 0))
+        if renewal := self._find_renewal(session.certificate):
+            self._send_control_record(session, encode_record(RecordKind.RENEWAL, 0, renewal))
         try:
             self._check_identity(session.certificate, session.dialed_name)
         except ProtocolError as error:
@@ -284,6 +286,9 @@ class FieldTransport(Transport):
             return
         try:
             kind, change_count, payload = decode_record(record)
+            if kind == RecordKind.RENEWAL and self.renewals:
+                self.renewals.receive_certificate(payload)
+                return
             if name in self._border_peers:
                 if session in (peer := self._get_peer(name)).sessions:
                     self._receive_border_frame(name, payload if kind == RecordKind.BORDER else None)

@@ -21,6 +21,8 @@ class RecordKind(IntEnum):
     REVOKED = 4
     # A frame of meshfl.host.border_router.
     BORDER = 5
+    # A later certificate of the receiver's key; see meshfl.node.renewals.
+    RENEWAL = 6
 
 
 def encode_record(kind: RecordKind, change_count: int, payload: bytes = b"") -> bytes:

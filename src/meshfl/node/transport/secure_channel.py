@@ -5,14 +5,13 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 from OpenSSL import SSL
 
 from meshfl.errors import InputError, ProtocolError
 from meshfl.node.config import CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
-from meshfl.node.credentials import NodeCertificate, parse_device_grant
+from meshfl.node.credentials import VERIFY_NO_CHECK_TIME, NodeCertificate, decode_certificate
 
 # OpenSSL's constants that pyOpenSSL does not name.
 DTLS_1_3_VERSION = 0xFEFC
@@ -23,7 +22,11 @@ READ_SIZE_BYTES = 1 << 16
 
 
 def build_context(
-    directory: Path, protocol_names: Sequence[bytes], *, is_datagram: bool
+    directory: Path,
+    protocol_names: Sequence[bytes],
+    *,
+    is_datagram: bool,
+    accepts_expired: bool = False,
 ) -> SSL.Context:
     """Use the keys in `directory`, and offer `protocol_names` through ALPN, the preferred first."""
 
@@ -44,6 +47,8 @@ def build_context(
     context.use_privatekey_file(directory / KEY_FILE)
     context.load_verify_locations(directory / CA_CERTIFICATE_FILE)
     context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    if accepts_expired and (trust_store := context.get_cert_store()):
+        trust_store.set_flags(VERIFY_NO_CHECK_TIME)
     context.set_alpn_protos(list(protocol_names))
     context.set_alpn_select_callback(select_protocol)
     # Fast without AES instructions, which small processors lack.
@@ -90,15 +95,7 @@ class SecureChannel:
     def read_peer_certificate(self) -> NodeCertificate:
         certificate = self._connection.get_peer_certificate(as_cryptography=True)
         assert certificate is not None
-        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-        (common_name,) = certificate.subject
-        return NodeCertificate(
-            name=str(common_name.value),
-            serial=certificate.serial_number,
-            devices=parse_device_grant(names.get_values_for_type(x509.UniformResourceIdentifier)),
-            expiry_unix_seconds=certificate.not_valid_after_utc.timestamp(),
-            der_bytes=certificate.public_bytes(Encoding.DER),
-        )
+        return decode_certificate(certificate.public_bytes(Encoding.DER))
 
     def take_output(self) -> bytes:
         with suppress(SSL.WantReadError):

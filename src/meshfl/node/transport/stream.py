@@ -187,6 +187,8 @@ class StreamTransport(Transport):
         self._apply_blocks(connection)
         if self._changes.is_revoked(connection.certificate):
             connection.send_frame(FrameKind.REVOKED)
+        if renewal := self._find_renewal(connection.certificate):
+            connection.send_frame(FrameKind.RENEWAL, renewal)
         self._check_identity(connection.certificate, connection.dialed_name)
         self._connections.add(connection)
         if (name := connection.certificate.name) in self._border_peers:
@@ -199,7 +201,9 @@ class StreamTransport(Transport):
 
     def receive_frame(self, connection: Connection, kind: FrameKind, payload: bytes) -> None:
         link = self._get_link(connection.certificate.name)
-        if link.name in self._border_peers:
+        if kind == FrameKind.RENEWAL and self.renewals:
+            self.renewals.receive_certificate(payload)
+        elif link.name in self._border_peers:
             self._receive_border_frame(link.name, payload if kind == FrameKind.BORDER else None)
         elif connection in self._revoked_connections:
             if kind == FrameKind.CHANGE:

@@ -1,0 +1,147 @@
+"""Delivers renewed certificates, each along one path of the mesh.
+
+A certificate stays in the operator's PENDING_DIRECTORY until its node has confirmed it, so a
+delivery can be interrupted and resumed. It needs no lock, and so delays no other command. For
+example, if `node-3` does not answer, two of its neighbors hold its certificate for it.
+"""
+
+import ssl
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import cached_property
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from meshfl.admin.gateways import Gateway, create_clients
+from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph
+from meshfl.admin.publishing import FleetChange
+from meshfl.admin.registry import NodeRecord, OperatorState
+from meshfl.client.certificates import CertificateDelivery, deliver_certificate
+from meshfl.client.node import NodeError
+from meshfl.client.routes import MAX_QUERY_COUNT
+from meshfl.node.config import OPERATOR_DIRECTORY, decode_file
+from meshfl.node.credentials import decode_certificate
+from meshfl.storage.files import write_file
+
+PENDING_DIRECTORY = "renewals"
+# The gateway's other queries remain for the operator's other commands.
+CONCURRENT_COUNT = MAX_QUERY_COUNT // 2
+HOLDER_COUNT = 2
+MAX_HOLDER_ATTEMPTS = 5
+# After this many nodes in a row that nobody took a certificate for, the mesh is down.
+MAX_FAILURE_COUNT = 16
+
+
+class Outcome(NamedTuple):
+    node: str
+    # Why the node has not confirmed its certificate; empty if it has.
+    problem: str = ""
+    # Whether a neighbor holds the certificate for it.
+    is_held: bool = False
+
+
+def queue_certificates(state_directory: Path, paths: Iterable[Path]) -> None:
+    """`paths` are those that `renew_certificates` has written."""
+    directory = _get_pending_directory(state_directory)
+    directory.mkdir(exist_ok=True)
+    for path in paths:
+        # A replacement's directory has a suffix.
+        write_file(directory / f"{path.parent.stem}.crt", path.read_bytes())
+
+
+def list_pending_nodes(state: OperatorState, node_names: Sequence[str] = ()) -> list[NodeRecord]:
+    """Return those of `node_names`, or of all nodes, whose present key awaits a certificate."""
+    directory = _get_pending_directory(state.state_directory)
+    names = {path.stem for path in directory.glob("*.crt")}
+    names = names.intersection(node_names) if node_names else names
+    records = []
+    for record in (record for record in state.registry.nodes if record.entry.name in names):
+        path = directory / f"{record.entry.name}.crt"
+        certificate = decode_certificate(_read_certificate(path))
+        if record.entry.device_count and certificate.key_serial == record.serial:
+            records.append(record)
+        else:
+            path.unlink()
+    return records
+
+
+def deliver_pending(
+    regions: Iterable[FleetChange], node_names: Sequence[str], *, is_direct: bool
+) -> Iterator[Outcome]:
+    """With `is_direct`, first try the API of each node in nodes.json."""
+    executor = ThreadPoolExecutor(CONCURRENT_COUNT)
+    try:
+        for region in regions:
+            delivery = _RegionDelivery(region.state, region.gateways, is_direct)
+            records = list_pending_nodes(region.state, node_names)
+            yield from executor.map(delivery.deliver_certificate, records)
+    finally:
+        executor.shutdown(wait=False, cancel_futures=True)
+
+
+class _RegionDelivery:
+    def __init__(self, state: OperatorState, gateways: Sequence[Gateway], is_direct: bool) -> None:
+        self._state, self._gateways, self._is_direct = state, gateways, is_direct
+        self._failure_count = 0
+
+    @cached_property
+    def _graph(self) -> MeshGraph:
+        return build_mesh_graph(self._state.registry)
+
+    def deliver_certificate(self, record: NodeRecord) -> Outcome:
+        name = record.entry.name
+        if not self._gateways or self._failure_count >= MAX_FAILURE_COUNT:
+            return Outcome(name, "no path to it was tried, because the mesh does not respond")
+        path = _get_pending_directory(self._state.state_directory) / f"{name}.crt"
+        certificate = _read_certificate(path)
+        try:
+            self._post_certificate(certificate, record)
+        except NodeError as error:
+            is_held = self._leave_with_neighbors(certificate, record)
+            self._failure_count = 0 if is_held else self._failure_count + 1
+            return Outcome(name, error.cause, is_held)
+        self._failure_count = 0
+        # Another command may have renewed it again meanwhile.
+        if _read_certificate(path) == certificate:
+            path.unlink()
+        return Outcome(name)
+
+    def _post_certificate(self, certificate: bytes, target: NodeRecord) -> None:
+        delivery = CertificateDelivery(certificate, self._list_devices(target)[0])
+        urls = [target.entry.api_url] * self._is_direct
+        clients = [*create_clients(self._state, urls), *(g.client for g in self._gateways)]
+        for number, client in enumerate(clients, 1):
+            try:
+                deliver_certificate(client, delivery)
+                return
+            except NodeError as error:
+                if number == len(clients) or (error.status and number > len(urls)):
+                    raise
+
+    def _leave_with_neighbors(self, certificate: bytes, record: NodeRecord) -> bool:
+        links, nodes = self._graph.links, self._state.registry.nodes
+        own_links = links[np.isin(links, self._list_devices(record)).any(axis=1)]
+        neighbors = (nodes[position] for position in np.unique(self._graph.device_nodes[own_links]))
+        holder_count = 0
+        for neighbor in islice((n for n in neighbors if n is not record), MAX_HOLDER_ATTEMPTS):
+            if holder_count < HOLDER_COUNT:
+                with suppress(NodeError):
+                    self._post_certificate(certificate, neighbor)
+                    holder_count += 1
+        return holder_count > 0
+
+    def _list_devices(self, record: NodeRecord) -> list[int]:
+        indexes = (*range(*record.initial_devices), *record.enrolled_devices)
+        return [index for index in indexes if self._state.registry.device_ids[index]]
+
+
+def _get_pending_directory(state_directory: Path) -> Path:
+    return state_directory / OPERATOR_DIRECTORY / PENDING_DIRECTORY
+
+
+def _read_certificate(path: Path) -> bytes:
+    return decode_file(path, lambda content: ssl.PEM_cert_to_DER_cert(content.decode()))

@@ -1,0 +1,102 @@
+"""`meshfl device renew` through one gateway, on real nodes that run from copies of their files."""
+
+import shutil
+import ssl
+
+import pytest
+
+from meshfl.admin.authority import create_authority
+from meshfl.admin.registry import issue_certificate, open_operator_state
+from meshfl.client.certificates import CertificateDelivery, deliver_certificate
+from meshfl.client.node import NodeError
+from meshfl.node.credentials import Credentials
+from tests.operations.test_change_conflicts import copy_state, run_device_command
+from tests.support.commands import run_command
+from tests.support.network import renew_certificate
+from tests.support.waiting import wait_until
+
+
+def read_serial(directory, node):
+    return Credentials(directory / f"node-{node}").certificate.serial
+
+
+def run_renew(fleet, state, *options):
+    gateway = "--url", fleet.get_entry(0).api_url
+    return run_command("device", "renew", "--state", state, *gateway, *options)
+
+
+def wait_for_absence(fleet, count):
+    def count_absent():
+        return len(fleet.get_client(0).poll_absent_devices().devices)
+
+    wait_until(lambda: count_absent() == count)
+
+
+@pytest.mark.parametrize("transport", ["dtls", "stream"])
+def test_a_node_that_was_down_gets_its_certificate_after_its_expiry(create_fleet, transport):
+    fleet = create_fleet(5, 5, "uniform", transport)
+    fleet.start_all()
+    state, previous = copy_state(fleet), [read_serial(fleet.state, node) for node in range(5)]
+    fleet.kill_nodes(4)
+    renew_certificate(fleet, 4, validity_days=-1)
+    fleet.wait_for_new_version(0, 1, 2, 3)
+    wait_for_absence(fleet, 1)
+    result = run_renew(fleet, state)
+    assert result.exit_code == 2 and "4 of 5" in result.output
+    assert "node-4 has not" in result.output and "a neighbor holds it" in result.output
+    for node in range(4):
+        certificate = (fleet.get_directory(node) / "node.crt").read_text()
+        assert certificate == (state / f"node-{node}/node.crt").read_text()
+        assert read_serial(fleet.state, node) > previous[node]
+    # The holders keep it on their disks.
+    fleet.kill_nodes(0, 1, 2, 3)
+    fleet.start_all()
+    assert not Credentials(fleet.get_directory(4)).certificate.is_expired
+    result = run_renew(fleet, state, "--resume")
+    assert result.exit_code == 0 and "1 of 1" in result.output
+    assert "0 of 0" in run_renew(fleet, state, "--resume").output
+    fleet.check_histories()
+
+
+def test_a_node_installs_only_a_later_certificate_of_its_own_key(create_fleet):
+    fleet = create_fleet(3, 3, "uniform", "dtls")
+    fleet.start_all()
+    path, client = fleet.get_directory(1) / "node.crt", fleet.get_client(0)
+    first, state_directory = path.read_bytes(), copy_state(fleet)
+    assert run_renew(fleet, state_directory, "--node", "node-1").exit_code == 0
+    renewed = path.read_bytes()
+    assert renewed != first
+    with open_operator_state(state_directory) as state:
+        record, serial = state.registry.nodes[1], state.registry.allocate_serial()
+        index = record.initial_devices[0]
+        expired = issue_certificate(state.authority, record, -1, serial)
+        foreign = issue_certificate(create_authority("other"), record, 9, serial)
+        record.public_key = state.registry.nodes[2].public_key
+        other_key = issue_certificate(state.authority, record, 9, serial)
+
+    def deliver(pem):
+        return deliver_certificate(
+            client, CertificateDelivery(ssl.PEM_cert_to_DER_cert(pem.decode()), index)
+        )
+
+    assert deliver(first).is_installed
+    authority = (fleet.state / "ca.crt").read_bytes()
+    causes = "has expired", "no certificate of a node", "no certificate of a node", "another key"
+    for pem, cause in zip((expired, foreign, authority, other_key), causes, strict=True):
+        with pytest.raises(NodeError, match=cause):
+            deliver(pem)
+    assert path.read_bytes() == renewed
+    fleet.check_histories()
+
+
+def test_a_resumed_delivery_skips_a_key_that_was_replaced_meanwhile(create_fleet):
+    fleet = create_fleet(4, 4, "uniform", "dtls")
+    state = copy_state(fleet)
+    assert "--resume" in run_device_command(state, "renew")
+    assert run_renew(fleet, state, "--resume").exit_code == 2
+    fleet.start_all()
+    device_id = fleet.get_device_id(3)
+    shutil.rmtree(state / "node-3")
+    run_device_command(state, "replace", device_id)
+    result = run_renew(fleet, state, "--resume")
+    assert result.exit_code == 0 and "3 of 3" in result.output
