@@ -288,6 +288,22 @@ def test_a_new_claim_waits_on_a_session_outside_the_tree_until_the_peer_is_behin
     assert 5 in mesh.exchanges[1].chain.revoked_devices
 
 
+def test_short_changes_cross_a_link_of_the_tree_in_three_messages():
+    mesh = Mesh([(0, 1)])
+    for exchange in mesh.exchanges.values():
+        exchange.is_tree_peer = lambda key: True
+    mesh.run_until_silent()
+    mesh.operator.enroll_devices({2: [0]})
+    mesh.operator.revoke_devices(5)
+    mesh.post_changes(0)
+    for source in (0, 1, 0):
+        [(target, message)] = mesh.exchanges[source].take_messages(mesh.now)
+        for signed_change in mesh.exchanges[target].receive_message(source, message):
+            mesh.exchanges[target].chain.add_change(signed_change)
+    assert mesh.exchanges[1].chain.signed_changes == mesh.operator.changes
+    assert not mesh.run_step()
+
+
 def test_an_unsigned_body_is_refused():
     mesh = Mesh([(0, 1)])
     mesh.operator.enroll_devices({2: [0]})

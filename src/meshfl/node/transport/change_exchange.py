@@ -7,7 +7,8 @@ A *peer* is one session with one boot of a node. Its messages may be lost, repea
    a new claim waits until the peer asks, which it does if other traffic shows that it is behind.
 2. A side whose hash differs from a claimed one adds that position to its own claim. The two claims
    thus step back to the first change that differs, and both sides know of the conflict.
-3. A side that is behind, or has a lower term, requests one chunk at a time from one peer.
+3. A side that is behind, or has a lower term, requests one chunk at a time from one peer. In the
+   tree, a new claim already carries the changes that the peer lacks, if they fit.
 4. A side whose branch revocations differ from the claimed ones requests those in the same way.
    It downloads that peer's changes first, since they may exempt a key from such a revocation.
 
@@ -18,6 +19,7 @@ reply. Nothing is sent once all claims are acknowledged and no peer is ahead.
 import math
 from collections.abc import Callable, Container, Hashable
 from dataclasses import dataclass, field
+from functools import reduce
 from typing import Generic, TypeVar
 
 from msgspec import msgpack
@@ -31,6 +33,7 @@ from meshfl.node.transport.change_messages import (
     CHUNK_OVERHEAD_BYTES,
     EMPTY_CLAIM,
     PART_OVERHEAD_BYTES,
+    STATUS_OVERHEAD_BYTES,
     Chunk,
     Claim,
     ExchangeMessage,
@@ -109,6 +112,7 @@ class ChangeExchange(Generic[PeerKey]):
         self.chain = chain
         # Whether a peer gets each new claim at once. Without it, all do.
         self.is_tree_peer: Callable[[PeerKey], bool] | None = None
+        self._max_message_bytes = max_message_bytes
         self._chunk_bytes = max_message_bytes - CHUNK_OVERHEAD_BYTES
         self._download: Download[PeerKey] | None = None
         # By the number of changes before a conflict, the head whose revocations were shared.
@@ -252,14 +256,12 @@ class ChangeExchange(Generic[PeerKey]):
         peer.is_reply_due = True
         if status.revision > peer.revision:
             peer.revision, peer.claim = status.revision, status.claim
-        change = status.newest_change
-        if change and compute_chain_hash(self.chain.head_hash, change) == status.claim.head_hash:
-            return [change]
-        return []
+        head_hash = reduce(compute_chain_hash, status.changes, self.chain.head_hash)
+        return list(status.changes) if head_hash == status.claim.head_hash else []
 
     def _take_status(self, key: PeerKey, now: float, is_pushed: bool) -> Status | None:
         peer = self.peers[key]
-        chain, count, newest_change = self.chain, self._get_visible_count(peer), b""
+        chain, count, changes = self.chain, self._get_visible_count(peer), []
         claim = Claim(
             chain.term,
             count,
@@ -270,17 +272,28 @@ class ChangeExchange(Generic[PeerKey]):
             chain.branch_digest,
         )
         peer.is_claim_deferred = claim != peer.sent_claim and not self._is_claim_needed(key)
-        peer.is_heard = False
+        was_heard, peer.is_heard = peer.is_heard, False
         if claim != peer.sent_claim and not peer.is_claim_deferred:
             if is_pushed and peer.claim.change_count < count:
-                newest_change = chain.signed_changes[count - 1]
+                changes = [chain.signed_changes[count - 1]]
+            elif self.is_tree_peer and not (was_heard or claim.mismatch):
+                changes = self._list_short_changes(peer.claim.change_count, count)
             peer.sent_claim, peer.status_timer = claim, RetryTimer(now)
             peer.sent_revision += 1
         is_reply_due, peer.is_reply_due = peer.is_reply_due, False
         if peer.status_timer.deadline > now:
             return Status(peer.revision) if is_reply_due else None
         peer.status_timer.start_attempt(now)
-        return Status(peer.revision, peer.sent_revision, peer.sent_claim, newest_change)
+        return Status(peer.revision, peer.sent_revision, peer.sent_claim, tuple(changes))
+
+    def _list_short_changes(self, start: int, stop: int) -> list[bytes]:
+        """Return those changes if they fit into one Status, which saves a request and a reply."""
+        changes, free_bytes = [], self._max_message_bytes - STATUS_OVERHEAD_BYTES
+        for sequence in range(start, stop):
+            changes.append(self.chain.signed_changes[sequence])
+            if (free_bytes := free_bytes - len(changes[-1]) - PART_OVERHEAD_BYTES) < 0:
+                return []
+        return changes
 
     def _take_chunk(self, peer: PeerState) -> Chunk | None:
         chain, request, peer.pending_request = self.chain, peer.pending_request, None

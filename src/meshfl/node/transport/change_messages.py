@@ -12,7 +12,8 @@ from meshfl.protocol.wire import Count, WireStruct
 # Upper bounds of what the encoding adds to a Chunk, and to each of its parts.
 CHUNK_OVERHEAD_BYTES = 56
 PART_OVERHEAD_BYTES = 5
-# The same for a Delivery.
+# The same for a Status without a mismatch, and for a Delivery.
+STATUS_OVERHEAD_BYTES = 100
 DELIVERY_OVERHEAD_BYTES = 80
 SEARCH_SECONDS = 3600
 
@@ -48,7 +49,8 @@ class Status(WireStruct, frozen=True, tag=0):
     acknowledged_revision: Count
     revision: Count = 0
     claim: Claim | None = None
-    newest_change: bytes = b""
+    # The last changes of the claimed chain, if the receiver probably lacks exactly these.
+    changes: tuple[bytes, ...] = ()
 
 
 class Request(WireStruct, frozen=True, tag=1):
