@@ -13,6 +13,7 @@ and only those regions are scored, in the first day after training.
 
 import argparse
 import shutil
+import sys
 import tempfile
 from collections import Counter, defaultdict
 from contextlib import ExitStack
@@ -23,6 +24,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.cluster_pipeline import score_clusters
 from benchmarks.forecast_accuracy import TRAIN_FRACTION, open_or_generate_fleet

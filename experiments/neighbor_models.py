@@ -8,9 +8,13 @@ MAE in the two days after training, over that of one log. See journal/gossip-bet
 """
 
 import argparse
+import sys
 import tempfile
+from pathlib import Path
 
 import numpy as np
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import (
     TRAIN_FRACTION,
