@@ -1,6 +1,7 @@
 """Enrollment bodies reach the nodes that need them, and three holders, over lossy sessions."""
 
 from collections import Counter
+from functools import partial
 from itertools import pairwise
 from math import lgamma, log
 from random import Random
@@ -70,11 +71,15 @@ class Operator:
 
 
 class Mesh:
-    """One-device nodes, by index. Messages are lost, repeated and reordered."""
+    """One-device nodes, by index. Messages are lost, repeated and reordered.
+
+    With an odd seed, only the sessions between adjacent indexes belong to the tree.
+    """
 
     def __init__(self, links, seed=0):
         self.operator, self.exchanges, self.paused = Operator(), {}, set()
         self.sent_bytes, self.now, self._random = Counter(), 0, Random(seed)
+        self._has_tree = seed % 2 == 1
         for index in {index for link in links for index in link}:
             self.start_blank(index)
         for link in links:
@@ -85,11 +90,16 @@ class Mesh:
         self.exchanges[index] = EnrollmentExchange(
             log.enrollments, MAX_DATAGRAM_BYTES, lambda key: Holder(get_contact(key).number, key)
         )
+        if self._has_tree:
+            self.exchanges[index].is_tree_peer = partial(self._are_adjacent, index)
         if index in self.operator.bodies:
             self.post_changes(index)
             log.enrollments.add_body(self.operator.bodies[index])
         for neighbor in neighbors:
             self.open_session(index, neighbor)
+
+    def _are_adjacent(self, *indexes):
+        return tuple(sorted(indexes)) in pairwise(sorted(self.exchanges))
 
     def open_session(self, first, second):
         for local, remote in ((first, second), (second, first)):
@@ -286,6 +296,36 @@ def test_a_new_claim_waits_on_a_session_outside_the_tree_until_the_peer_is_behin
     assert mesh.exchanges[1].reset_backoff(0, mesh.now, change_count=1)
     mesh.run_until_silent()
     assert 5 in mesh.exchanges[1].chain.revoked_devices
+
+
+def test_a_neighbor_gets_the_body_although_its_change_came_from_another_peer():
+    mesh = Mesh([(0, 1)])
+    mesh.operator.enroll_devices({2: [1]})
+    mesh.start_blank(2, [1])
+    neighbor = mesh.exchanges[1]
+    neighbor.is_tree_peer = lambda key: key == 0
+    for source, target in ((2, 1), (1, 2)):
+        messages = mesh.exchanges[source].take_messages(mesh.now)
+        status = next(message for key, message in messages if key == target)
+        mesh.exchanges[target].receive_message(source, status)
+    mesh.post_changes(1)
+    mesh.run_until_silent()
+    assert mesh.list_holders(2) == [0, 1, 2]
+
+
+def test_a_resolution_crosses_a_session_outside_the_tree():
+    mesh = Mesh([(0, 1)])
+    for gateway, count in ((0, 3), (1, 1)):
+        mesh.exchanges[gateway].is_tree_peer = lambda key: False
+        mesh.operator = Operator()
+        for index in range(2, 2 + count):
+            mesh.operator.enroll_devices({index: [gateway]})
+        mesh.post_changes(gateway)
+    mesh.run_until_silent()
+    mesh.operator.issue_change(PolicyChange(0, ResolveConflict(), term=1))
+    mesh.post_changes(1)
+    mesh.run_until_silent()
+    assert mesh.exchanges[0].chain.signed_changes == mesh.operator.changes
 
 
 def test_short_changes_cross_a_link_of_the_tree_in_three_messages():

@@ -4,7 +4,8 @@ A *peer* is one session with one boot of a node. Its messages may be lost, repea
 
 1. Each side repeats its `Claim`, which describes its chain, until the other acknowledges it. An
    empty chain needs none, so a fleet without changes sends nothing. On a session outside the tree,
-   a new claim waits until the peer asks, which it does if other traffic shows that it is behind.
+   a claim that only adds changes waits until the peer asks, which it does if other traffic shows
+   that it is behind.
 2. A side whose hash differs from a claimed one adds that position to its own claim. The two claims
    thus step back to the first change that differs, and both sides know of the conflict.
 3. A side that is behind, or has a lower term, requests one chunk at a time from one peer. In the
@@ -91,6 +92,15 @@ class PeerState:
 
     def list_timers(self) -> tuple[RetryTimer, ...]:
         return self.status_timer, self.request_timer, self.revocation_timer
+
+    def may_defer_claim(self, claim: Claim) -> bool:
+        """Return whether `claim` only adds changes, none of which the peer has claimed itself."""
+        sent = self.sent_claim
+        return (
+            claim.change_count > sent.change_count >= self.claim.change_count
+            and (claim.term, claim.branch_digest) == (sent.term, sent.branch_digest)
+            and claim.mismatch is None
+        )
 
     def build_revocation_request(self) -> RevocationRequest:
         return RevocationRequest(self.revocation_count, len(self.revocation_bytes))
@@ -271,7 +281,7 @@ class ChangeExchange(Generic[PeerKey]):
             len(chain.branch_revocations),
             chain.branch_digest,
         )
-        peer.is_claim_deferred = claim != peer.sent_claim and not self._is_claim_needed(key)
+        peer.is_claim_deferred = peer.may_defer_claim(claim) and not self._is_claim_needed(key)
         was_heard, peer.is_heard = peer.is_heard, False
         if claim != peer.sent_claim and not peer.is_claim_deferred:
             if is_pushed and peer.claim.change_count < count:

@@ -19,6 +19,7 @@ from itertools import count
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
+from meshfl.errors import ProtocolError
 from meshfl.node.enrollment_store import HOLDER_COUNT, EnrollmentStore, Holder, HolderList
 from meshfl.node.transport.change_exchange import (
     ATTEMPTS_PER_SOURCE,
@@ -244,7 +245,8 @@ class EnrollmentExchange(ChangeExchange[PeerKey]):
     def _receive_offer(self, source: Holder, offer: Offer) -> BitMap:
         """Return the device indexes of the bodies that the peer must still send."""
         store, offered = self.store, offer.holder_list
-        listed = BitMap(decode_set(offer.indexes))
+        if len(listed := BitMap(decode_set(offer.indexes))) > self._free_bytes:
+            raise ProtocolError(f"an offer lists over {self._free_bytes} enrollments")
         indexes = listed | BitMap(store.add_body(body, offered) for body in offer.bodies)
         for holder_list, group in list(store.groups.items()):
             if not (shared := group & indexes) or holder_list == offered:
