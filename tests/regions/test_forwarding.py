@@ -1,30 +1,16 @@
 """Requests through one gateway for other regions, on real nodes."""
 
+import json
+
 import pytest
 
 from meshfl.client.node import FORWARDED_PATHS, NodeClient, NodeError
 from meshfl.client.openapi import OPERATIONS, build_content
-from meshfl.client.routes import find_routes, wait_for_lookup
+from meshfl.client.routes import RouteFinder, wait_for_lookup
+from meshfl.errors import MeshflError
 from meshfl.inspection.wire.messages import MAX_FORWARDED_BYTES
-from meshfl.node.config import read_node_list
+from tests.support.commands import run_json
 from tests.support.waiting import wait_until
-
-
-def list_region_nodes(fleet):
-    nodes = {}
-    for node, entry in enumerate(read_node_list(fleet.state)):
-        nodes.setdefault(entry.region, []).append(node)
-    return nodes
-
-
-def start_regions(fleet):
-    nodes = list_region_nodes(fleet)
-    for region_nodes in nodes.values():
-        for node in region_nodes:
-            fleet.start_node(node)
-    for region_nodes in nodes.values():
-        fleet.wait_for_new_version(*region_nodes)
-    return nodes
 
 
 def test_no_forwarded_route_has_a_value_in_kilowatts():
@@ -37,19 +23,20 @@ def test_no_forwarded_route_has_a_value_in_kilowatts():
     assert "roster_size" in names and not [name for name in names if name.endswith("_kw")]
 
 
-def test_only_the_routes_without_readings_cross_a_border(create_fleet):
-    fleet = create_fleet(24, 6, "uniform", "stream", ["--region-size", 12])
+def test_only_the_routes_without_readings_cross_a_border(create_towns):
+    fleet = create_towns([4, 4], 2, [((0, 0), (1, 0))])
     fleet.enable_remote_api()
-    nodes = start_regions(fleet)
-    gateway, device_id = fleet.get_client(0), fleet.get_device_id(nodes["r2"][0])
-    [remote] = wait_until(lambda: find_routes(gateway, "r1", ["r2"])).values()
-    assert remote.get_fleet().region == remote.get_summary().region == "r2"
-    assert remote.enter_region("r1").get_fleet().region == "r1"
+    fleet.start_all()
+    gateway, device_id = fleet.get_client(0), fleet.get_device_id(1)
+    finder = RouteFinder(gateway, "a")
+    remote, _ = wait_until(lambda: finder.send_request("b", NodeClient.get_fleet))
+    assert remote.get_fleet().region == remote.get_summary().region == "b"
+    assert remote.enter_region("a").get_fleet().region == "a"
     assert wait_for_lookup(remote, lambda: remote.poll_device(device_id, 0)).status == "found"
     saved = remote.list_fleet_versions(1)[0]
-    assert remote.get_fleet_model(saved) == fleet.get_client(nodes["r2"][0]).get_fleet_model(saved)
+    assert remote.get_fleet_model(saved) == fleet.get_client(1).get_fleet_model(saved)
 
-    without_token = NodeClient(gateway.url, None, fleet.state / "ca.crt").enter_region("r2")
+    without_token = NodeClient(gateway.url, None, fleet.state / "ca.crt").enter_region("b")
     for request, status in (
         (without_token.get_fleet, 401),
         (remote.list_devices, 400),
@@ -63,4 +50,41 @@ def test_only_the_routes_without_readings_cross_a_border(create_fleet):
         with pytest.raises(NodeError) as error:
             request()
         assert error.value.status == status
+    fleet.check_histories()
+
+
+@pytest.mark.parametrize("transport", ["stream", "dtls"])
+def test_one_gateway_operates_a_ring_of_regions_while_one_is_killed(create_towns, transport):
+    bridges = [((town, 0), ((town + 1) % 4, 1)) for town in range(4)]
+    fleet = create_towns([4] * 4, 4, bridges, transport, names=["a", "b", "c & ü", "d"])
+    fleet.start_all()
+    url, far_town = ("--url", fleet.get_entry(0).api_url), fleet.towns[2]
+
+    def list_health_counts():
+        regions = run_json("status", *url)["regions"]
+        return [
+            region["health"] and region["health"]["state_counts"]["training"] for region in regions
+        ]
+
+    wait_until(lambda: list_health_counts() == [4, 4, 4, 4])
+    assert "all regions" in fleet.run_command("fleet", "set", "gossip_steps=2", *url)
+    assert fleet.get_client(2).get_fleet().changed_settings == {"gossip_steps": 2}
+    assert (
+        len(json.loads(fleet.run_command("export", "--json", "-o", fleet.directory / "m", *url)))
+        == 4
+    )
+    with pytest.raises(MeshflError, match="regions 'b', 'c & ü', 'd'"):
+        fleet.run_command("forecast", "--all", "-o", fleet.directory / "all.csv", *url)
+    shown = json.loads(fleet.run_command("device", "show", far_town[3], "--json", *url))
+    assert (shown["device_id"], shown["state"]) == (far_town[3], "training")
+
+    # The first route to the far region leads through this one.
+    fleet.kill_nodes(1)
+    fleet.run_command("device", "revoke", far_town[3], *url)
+    wait_until(lambda: fleet.get_client(2).get_fleet().roster_size == 3)
+    assert [fleet.get_client(node).get_changes().change_count for node in (0, 2, 3)] == [1, 2, 1]
+    with pytest.raises(MeshflError, match="region 'b'"):
+        fleet.run_command("device", "list", "--absent", *url)
+    fleet.start_node(1)
+    wait_until(lambda: list_health_counts() == [4, 4, 3, 4])
     fleet.check_histories()

@@ -66,7 +66,7 @@ def connect_fleet(
         matches = [entry for entry in entries if entry.api_url == url]
         token_file = _locate_write_token(matches[0]) if len(matches) == 1 else None
         nodes.append(create_client(url, write_token_file=token_file))
-    return FleetClient(nodes, load_names, region=region)
+    return FleetClient(nodes, load_names, region=region, crosses_borders=True)
 
 
 def _load_device_names(state_directory: Path, region_name: str) -> DeviceNames:

@@ -1,6 +1,7 @@
 """The running nodes through which the operator reads and publishes signed changes."""
 
 import math
+import threading
 import time
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
@@ -8,8 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import lru_cache
 from http import HTTPStatus
 from itertools import accumulate
+from pathlib import Path
 
 from msgspec import json
 from pyroaring import BitMap
@@ -17,6 +20,7 @@ from pyroaring import BitMap
 from meshfl.admin.registry import OperatorState
 from meshfl.client.enrollments import MAX_QUERY_BYTES, EnrollmentSearch, poll_search
 from meshfl.client.node import CHANGES_PATH, NodeClient, NodeError
+from meshfl.client.routes import RouteFinder
 from meshfl.client.schema import CHANGE_PAGE_BYTES, ChangePage
 from meshfl.node import config as files
 from meshfl.node.credentials import hash_certificate
@@ -30,6 +34,7 @@ POLL_SECONDS = 0.1
 # about sqrt(n) hops across.
 MIN_SEARCH_TIMEOUT_SECONDS = 5.0
 SEARCH_SECONDS_PER_HOP = 1.0
+_FINDER_LOCK = threading.Lock()
 
 
 @dataclass(frozen=True)
@@ -132,17 +137,24 @@ def create_clients(state: OperatorState, urls: Sequence[str]) -> list[NodeClient
 
 
 def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gateway]:
-    """Return some running nodes of this region, in the order of `urls` or else of nodes.json."""
+    """Return some running nodes of this region, in the order of `urls` or else of nodes.json.
+
+    If `urls` has none, return one that a node of another region reaches.
+    """
     urls = urls or [entry.api_url for entry in state.entries]
     authority_hash = hash_certificate(state.authority.encode_certificate().decode())
+
+    region, foreign_urls = state.registry.region.name, {}
 
     def reach_node(client: NodeClient) -> Gateway | None:
         try:
             head = client.get_changes(0, limit=0)
         except NodeError:
             return None
-        is_own = (head.authority_hash, head.region) == (authority_hash, state.registry.region.name)
-        return Gateway(client, head) if is_own else None
+        if head.authority_hash != authority_hash:
+            return None
+        foreign_urls[head.region] = client.url
+        return Gateway(client, head) if head.region == region else None
 
     urls = list(dict.fromkeys(urls))
     with ThreadPoolExecutor(GATEWAY_COUNT) as executor:
@@ -150,4 +162,15 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
             group = create_clients(state, urls[start : start + GATEWAY_COUNT])
             if gateways := list(filter(None, executor.map(reach_node, group))):
                 return gateways
+    for own_region, url in foreign_urls.items():
+        with _FINDER_LOCK:
+            finder = _get_route_finder(url, token, ca_file, own_region)
+        if reached := finder.send_request(region, lambda client: client.get_changes(0, limit=0)):
+            return [Gateway(*reached)]
     return []
+
+
+@lru_cache(maxsize=GATEWAY_COUNT)
+def _get_route_finder(url: str, token: str, ca_file: Path, own_region: str) -> RouteFinder:
+    """The regions of one command share a search."""
+    return RouteFinder(NodeClient(url, token, ca_file), own_region)

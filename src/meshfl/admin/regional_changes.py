@@ -109,7 +109,7 @@ def open_regional_changes(
                 undo_change(change)
             raise
         loop = RegionLoop(changes.changes)
-        loop.map_regions(lambda name: finish_change(changes.changes[name]))
+        loop.map_regions(lambda name: finish_change(changes.changes[name]), is_concurrent=True)
         loop.check_errors()
 
 

@@ -12,7 +12,7 @@ from meshfl.client.inspection import AbsenceList, DeviceNames, complete_reason
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.overloads import OverloadList, merge_overloads
 from meshfl.client.regions import RegionLoop, join_fleets
-from meshfl.client.routes import wait_for_lookup
+from meshfl.client.routes import RouteFinder, wait_for_lookup
 from meshfl.client.schema import (
     DEFAULT_MIN_PROBABILITY,
     AbsenceLookup,
@@ -82,16 +82,20 @@ class FleetClient:
         *,
         node_regions: Mapping[NodeClient, str] = {},
         region: str | None = None,
+        crosses_borders: bool = False,
     ) -> None:
         """Only with `load_names` can the client name the devices of other nodes than `nodes`.
 
         It takes a region's name. `node_regions` gives the region of a node that does not respond.
-        With `region`, the results cover that region alone.
+        With `region`, the results cover that region alone. With `crosses_borders`, `nodes` are
+        gateways to the regions that have none of them.
         """
         self._load_names, self._node_regions, self._region = load_names, node_regions, region
         if not nodes:
             raise InputError("nodes is empty; give at least one node")
         self.nodes = list(nodes)
+        self._crosses_borders = crosses_borders
+        self._route_finders: dict[NodeClient, RouteFinder] = {}
 
     def query_nodes(
         self, request: Callable[[NodeClient], Result]
@@ -112,6 +116,30 @@ class FleetClient:
             yield from pool.imap_unordered(run_request, self.nodes)
 
     def get_summaries(self, *, with_devices: bool = False) -> Summaries:
+        """Return the summaries of `nodes`, and through them one of each other connected region."""
+        summaries = self._get_own_summaries(with_devices)
+        names = [name for name, group in self.group_by_region(summaries).items() if not group]
+        return summaries | self._reach_regions(summaries, names, with_devices)
+
+    def _reach_regions(
+        self, summaries: Summaries, names: Sequence[str], with_devices: bool = False
+    ) -> Summaries:
+        """Ask through one gateway per region of `summaries`, since islands have no border."""
+        gateways = {s.region: node for node, s in summaries.items() if isinstance(s, NodeSummary)}
+        finders = [
+            self._route_finders.setdefault(node, RouteFinder(node, region))
+            for region, node in gateways.items()
+            if region and self._crosses_borders
+        ]
+
+        def reach_region(name: str) -> tuple[NodeClient, NodeSummary] | None:
+            request = partial(NodeClient.get_summary, with_devices=with_devices)
+            return next(filter(None, (f.send_request(name, request) for f in finders)), None)
+
+        results = RegionLoop(names).map_regions(reach_region, is_concurrent=True)
+        return dict(filter(None, results.values()))
+
+    def _get_own_summaries(self, with_devices: bool = False) -> Summaries:
         """Return each node once. A response from another node than the expected one is an error."""
         results = dict(self.query_nodes(lambda node: node.get_summary(with_devices=with_devices)))
         urls: dict[tuple[str, str], str] = {}
@@ -182,7 +210,8 @@ class FleetClient:
             fleet = FleetClient(sort_by_epoch(summaries)[:MAX_EPOCH_REQUESTS]).get_fleet()
             return fleet.roster_size - fleet.revoked_voter_count
 
-        sizes, loop = self.map_regions(count_roster, groups := self.group_by_region())
+        groups = self.group_by_region(self._get_own_summaries())
+        sizes, loop = self.map_regions(count_roster, groups)
         results = {n: s for group in groups.values() for n, s in select_generation(group).items()}
         errors = {n.name: error for n, error in results.items() if isinstance(error, NodeError)}
         nodes = sort_by_epoch(results)
@@ -242,10 +271,12 @@ class FleetClient:
         except NodeError:
             if self._load_names is None or len(self.nodes) == 1:
                 raise
-        groups, load_names = self.group_by_region(), self._load_names
+        summaries, load_names = self._get_own_summaries(), self._load_names
+        groups = self.group_by_region(summaries)
         regions = (name for name in groups if not name or device_id in load_names(name).device_ids)
         if (name := next(regions, None)) is not None:
-            results, _ = self.map_regions(self._select_gateway, {name: groups[name]})
+            group = groups[name] or self._reach_regions(summaries, [name])
+            results, _ = self.map_regions(self._select_gateway, {name: group})
             gateway, names = results[name]
         if name is None or device_id not in names.device_ids:
             raise InputError(f"device {device_id!r} is revoked, or not in the state directory")

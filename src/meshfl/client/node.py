@@ -8,7 +8,7 @@ import ssl
 import threading
 import time
 from collections.abc import Iterable, Mapping
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from copy import copy
 from datetime import datetime
 from functools import lru_cache
@@ -17,7 +17,7 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from numbers import Real
 from pathlib import Path
 from typing import TypeVar
-from urllib.parse import SplitResult, quote, urlencode, urlsplit
+from urllib.parse import SplitResult, parse_qs, quote, urlencode, urlsplit
 
 import msgspec
 
@@ -48,6 +48,10 @@ _NON_FINITE_JSON = re.compile(rb"null|NaN|Infinity")
 DEFAULT_TIMEOUT_SECONDS = 5.0
 # A request that an overloaded node refuses is repeated for this multiple of the client's timeout.
 RETRY_TIMEOUT_FACTOR = 6
+# A node runs this many queries of the mesh at a time.
+MAX_QUERY_COUNT = 16
+# The clients of all regions behind one gateway leave some of those to other users.
+MAX_FORWARDED_COUNT = 12
 CHANGES_PATH = "/v1/changes"
 # A POST to these takes the read token, since only the authority's signature makes it valid.
 SIGNED_PATHS = CHANGES_PATH, WEATHER_PATH
@@ -57,7 +61,15 @@ ABSENT_DEVICES_PATH = "/v1/fleet/absent-devices"
 ADJACENT_REGIONS_PATH = "/v1/fleet/adjacent-regions"
 # With this query parameter, a gateway forwards a request under these paths to another region.
 ROUTE_PARAMETER = "via"
-FORWARDED_PATHS = ("/v1/fleet", "/v1/summary", "/v1/accuracy", CHANGES_PATH, CHANGE_LOG_PATH)
+FORWARDED_PATHS = (
+    "/v1/fleet",
+    "/v1/summary",
+    "/v1/accuracy",
+    "/v1/versions",
+    "/v1/models",
+    CHANGES_PATH,
+    CHANGE_LOG_PATH,
+)
 
 Body = TypeVar("Body")
 # msgspec prepares a type at its first use, and 0.19 can crash if another thread decodes meanwhile.
@@ -209,9 +221,10 @@ class NodeClient:
         self.url = url.rstrip("/")
         self.name = name or self.url
         self.timeout_seconds = timeout_seconds
-        # The regions through which the node forwards each request.
-        self.route: tuple[str, ...] = ()
         self._parts = parse_url(self.url)
+        # The regions through which the node forwards each request.
+        self.route = tuple(parse_qs(self._parts.query).get(ROUTE_PARAMETER, ()))
+        self._forwarding_slots: threading.Semaphore | None = None
         self._headers = build_headers(token)
         self._write_token_file = write_token_file
         self._tls_context = None
@@ -222,10 +235,14 @@ class NodeClient:
 
     def enter_region(self, region: str) -> "NodeClient":
         """Return a client of the adjacent `region`, for the requests of FORWARDED_PATHS."""
+        self._forwarding_slots = self._forwarding_slots or threading.Semaphore(MAX_FORWARDED_COUNT)
         client = copy(self)
         client.route = (*self.route, region)
-        client.url = client.name = f"{self._parts.geturl()} (region {region})"
+        client.url = client.name = self._parts._replace(query=client.encode_route()).geturl()
         return client
+
+    def encode_route(self) -> str:
+        return urlencode({ROUTE_PARAMETER: self.route}, doseq=True)
 
     def get_fleet(self) -> FleetInfo:
         return self._get_json("/v1/fleet", FleetInfo)
@@ -340,9 +357,13 @@ class NodeClient:
 
         Repeats the request after a 503 response with `Retry-After`, and while it is forwarded.
         """
-        if self.route:
-            path += "&" if "?" in path else "?"
-            path += urlencode({ROUTE_PARAMETER: self.route}, doseq=True)
+        if not self.route:
+            return self._repeat_request(method, path, body)
+        path += ("&" if "?" in path else "?") + self.encode_route()
+        with self._forwarding_slots or nullcontext():
+            return self._repeat_request(method, path, body)
+
+    def _repeat_request(self, method: str, path: str, body: bytes | None) -> bytes:
         deadline = time.monotonic() + RETRY_TIMEOUT_FACTOR * self.timeout_seconds
         while True:
             try:

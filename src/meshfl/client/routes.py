@@ -4,20 +4,22 @@ No node keeps a routing table. For example, a gateway in "west" names "north" an
 adjacent regions, and both name "east". If ("north", "east") fails, the search tries the other.
 """
 
+import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
 
-from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.node import MAX_FORWARDED_COUNT, NodeClient, NodeError
 from meshfl.client.schema import AbsenceLookup, BorderLookup, DeviceLookup
 
 # A node ends a query of the mesh after 300 s, and starts it again if its device has restarted.
 LOOKUP_TIMEOUT_SECONDS = 600.0
-# A gateway runs this many queries of the mesh at a time.
-MAX_QUERY_COUNT = 8
+# The requests of one command start within this time, and so repeat no failed search.
+SHARED_SEARCH_SECONDS = 1.0
 
+Result = TypeVar("Result")
 Lookup = TypeVar("Lookup", DeviceLookup, AbsenceLookup, BorderLookup)
 
 
@@ -30,25 +32,54 @@ def wait_for_lookup(node: NodeClient, poll: Callable[[], Lookup]) -> Lookup:
     return lookup
 
 
-def find_routes(
-    gateway: NodeClient, own_region: str, regions: Collection[str]
-) -> dict[str, NodeClient]:
-    """Return a client for each of `regions` that the mesh connects to `gateway`."""
-    reached: dict[str, NodeClient] = {}
+class RouteFinder:
+    """Thread-safe. Concurrent requests share one search, which goes only as far as they need."""
+
+    def __init__(self, gateway: NodeClient, own_region: str) -> None:
+        self._gateway, self._own_region = gateway, own_region
+        self._lock = threading.Lock()
+        self._restart_search()
+
+    def send_request(
+        self, region: str, request: Callable[[NodeClient], Result]
+    ) -> tuple[NodeClient, Result] | None:
+        """Return a client of `region` and its result, or None if a fresh search finds no route."""
+        start_time = time.monotonic()
+        while True:
+            with self._lock:
+                while region not in self._clients and (reached := next(self._search, None)):
+                    self._clients[reached[0]] = reached[1]
+                client, search_time = self._clients.get(region), self._search_time
+            with suppress(NodeError):
+                if client is not None:
+                    return client, request(client)
+            if search_time >= start_time - SHARED_SEARCH_SECONDS:
+                return None
+            with self._lock:
+                if self._search_time == search_time:
+                    self._restart_search()
+
+    def _restart_search(self) -> None:
+        self._clients: dict[str, NodeClient] = {}
+        self._search = _search_regions(self._gateway, self._own_region)
+        self._search_time = time.monotonic()
+
+
+def _search_regions(gateway: NodeClient, own_region: str) -> Iterator[tuple[str, NodeClient]]:
+    """Yield each region that answers, with its client, the nearest first."""
+    reached: set[str] = set()
     candidates = {own_region: [gateway]}
-    with ThreadPoolExecutor(MAX_QUERY_COUNT // 2) as executor:
-        while candidates and not reached.keys() >= set(regions):
-            clients = {region: routes.pop(0) for region, routes in candidates.items()}
-            results = executor.map(_list_adjacent_regions, clients.values())
-            for (region, client), adjacent_regions in zip(clients.items(), results, strict=True):
-                if adjacent_regions is not None:
-                    reached[region] = client
-                    for adjacent in adjacent_regions:
-                        candidates.setdefault(adjacent, []).append(client.enter_region(adjacent))
-            candidates = {
-                r: routes for r, routes in candidates.items() if routes and r not in reached
-            }
-    return {region: client for region, client in reached.items() if region in regions}
+    while candidates:
+        clients = {region: routes.pop(0) for region, routes in candidates.items()}
+        with ThreadPoolExecutor(MAX_FORWARDED_COUNT) as executor:
+            results = list(executor.map(_list_adjacent_regions, clients.values()))
+        for (region, client), adjacent_regions in zip(clients.items(), results, strict=True):
+            if adjacent_regions is not None:
+                reached.add(region)
+                yield region, client
+                for adjacent in adjacent_regions:
+                    candidates.setdefault(adjacent, []).append(client.enter_region(adjacent))
+        candidates = {r: left for r, left in candidates.items() if left and r not in reached}
 
 
 def _list_adjacent_regions(client: NodeClient) -> list[str] | None:

@@ -13,7 +13,7 @@ from meshfl.protocol.health import compute_health_interval
 from meshfl.protocol.status import NO_QUORUM, describe_freeze
 
 MAX_NAME_COUNT = 3
-NO_NODE_CAUSE = "none of its nodes was queried"
+NO_NODE_CAUSE = "none of its nodes was queried, or reached across a border"
 # A slow round may delay the fleet's health by this long.
 HEALTH_GRACE_SECONDS = 30.0
 

@@ -147,6 +147,9 @@ class FleetMonitor:
             poll_unix_seconds=time.time(),
         )
         interval_seconds = len(devices.rows) / MAX_POLLED_DEVICES_PER_SECOND
+        if any(node.route for node in self._nodes.values()):
+            # Each poll crosses the mesh, and a region's health changes once per round.
+            interval_seconds = max(interval_seconds, summaries[0].round_interval_seconds / 2)
         self._expiry_time = now + max(MIN_POLL_INTERVAL_SECONDS, interval_seconds)
 
     def _poll_nodes(self) -> tuple[FleetStatus, list[NodeSummary]]:

@@ -7,12 +7,15 @@ On field links, for example, attempts start after 0, 10, 30, 70 and 150 s, and t
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from meshfl.inspection.relay import QueryRelay, compute_limits
 from meshfl.inspection.wire.messages import (
     InspectionRequest,
     Query,
     QueryFailure,
     QueryResult,
+    RegionRequest,
     ResultCallback,
     get_target_index,
 )
@@ -20,6 +23,9 @@ from meshfl.protocol.effects import Port
 
 # Only the next wave replaces a route through a lost relay, and that may be 15 minutes away.
 MAX_LOST_RELAY_COUNT = 3
+# One attempt for each of the 3 devices that a root knows of a border, and one after their probes.
+MAX_LOST_BORDER_COUNT = 4
+BORDER_RETRY_SECONDS = 1.0
 
 
 class QueryAttempts:
@@ -34,7 +40,7 @@ class QueryAttempts:
         """`on_result` is called once, unless the device stops before."""
         self._port, self._relay, self._draw_nonce, self._query = port, relay, draw_nonce, query
         self._on_result: ResultCallback | None = on_result
-        self._lost_relay_count = 0
+        self._lost_relay_count = self._lost_border_count = 0
         # That of the newest attempt that has ended.
         self._failure = QueryFailure("timeout")
 
@@ -46,15 +52,26 @@ class QueryAttempts:
     def _start_attempt(self, retry_seconds: float) -> None:
         if self._on_result is not None:
             self._port.call_later(retry_seconds, partial(self._start_attempt, 2 * retry_seconds))
-            request = InspectionRequest(self._draw_nonce(), False, self._query)
-            self._relay.handle_request(request, self._handle_result)
+            self._send_request()
+
+    def _send_request(self) -> None:
+        if isinstance(query := self._query, RegionRequest):
+            self._query = replace(query, attempt_index=query.attempt_index + 1)
+        request = InspectionRequest(self._draw_nonce(), False, query)
+        self._relay.handle_request(request, self._handle_result)
 
     def _handle_result(self, result: QueryResult) -> None:
         if not isinstance(result, QueryFailure) or result.cause in ("absent", "unknown"):
             self._finish_query(result)
             return
         self._failure = result
-        if result.cause in ("link_down", "no_border"):
+        if result.cause == "no_border" and self._on_result is not None:
+            self._lost_border_count += 1
+            if self._lost_border_count >= MAX_LOST_BORDER_COUNT:
+                self._finish_query(result)
+            else:
+                self._port.call_later(BORDER_RETRY_SECONDS, self._send_request)
+        elif result.cause == "link_down":
             self._lost_relay_count += 1
             is_own_link = get_target_index(self._query) == result.link[1]
             if is_own_link or self._lost_relay_count >= MAX_LOST_RELAY_COUNT:

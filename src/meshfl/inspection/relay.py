@@ -34,7 +34,6 @@ from meshfl.inspection.wire.messages import (
     get_target_index,
 )
 from meshfl.protocol.borders import BorderLink
-from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.frames import MAX_PART_BYTES
 from meshfl.protocol.tree_view import TreeView
@@ -118,7 +117,7 @@ class QueryRelay:
             request = InspectionRequest(message.nonce, False, message.request)
             self.handle_request(request, send_reply)
 
-    def handle_link_down(self, neighbor: int) -> None:
+    def handle_link_down(self, neighbor: int | BorderLink) -> None:
         for key in [key for key, pending in self._pending.items() if pending.next_hop == neighbor]:
             self._pending.pop(key).on_result(self._describe_lost_link(neighbor, bool(key[1])))
 
@@ -150,12 +149,11 @@ class QueryRelay:
     def _descend_to_border(
         self, nonce: int, query: RegionRequest, on_result: ResultCallback
     ) -> None:
-        """Each attempt has another nonce, and so may take another link."""
         region = query.route[0]
         if query.border_index == NO_DEVICE and (
             indexes := self._device.list_border_devices().get(region)
         ):
-            query = replace(query, border_index=indexes[draw_integer(nonce) % len(indexes)])
+            query = replace(query, border_index=indexes[query.attempt_index % len(indexes)])
         if query.border_index not in (NO_DEVICE, self._port.index):
             descending = InspectionRequest(nonce, True, query)
             self._forward_request(self.find_next_hop(query.border_index), descending, on_result)
@@ -167,7 +165,7 @@ class QueryRelay:
         links = [link for link in states if link.region == query.route[0]]
         query = replace(query, route=query.route[1:], border_index=NO_DEVICE)
         if up_links := list(filter(states.get, links)):
-            link = up_links[draw_integer(nonce, self._port.index) % len(up_links)]
+            link = up_links[query.attempt_index % len(up_links)]
             if self._add_pending((nonce, None), link, query, on_result):
                 self._port.send_border_message(link, BorderRequest(nonce, query))
             return
@@ -226,7 +224,9 @@ class QueryRelay:
         self._charge_body(query)
         return True
 
-    def _describe_lost_link(self, neighbor: int, is_descending: bool) -> QueryFailure:
+    def _describe_lost_link(self, neighbor: int | BorderLink, is_descending: bool) -> QueryFailure:
+        if isinstance(neighbor, BorderLink):
+            return QueryFailure("no_border")
         if is_descending:
             return QueryFailure("link_down", (self._port.index, neighbor))
         return QueryFailure("no_route")

@@ -63,6 +63,8 @@ class RegionRequest(WireStruct, frozen=True, tag=4):
     # The percent-encoded path and query.
     target: Annotated[str, Meta(max_length=MAX_TARGET_LENGTH)]
     body: ForwardedBody
+    # Each attempt takes the next device and link of a border.
+    attempt_index: Count = 0
     # The device whose border link the root has selected.
     border_index: int = NO_DEVICE
     # The device of the last region whose node must answer. By default, the first node does.

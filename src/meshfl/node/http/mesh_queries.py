@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
-from meshfl.client.routes import MAX_QUERY_COUNT
+from meshfl.client.node import MAX_QUERY_COUNT
 from meshfl.inspection.wire.messages import FailureCause, Query, QueryResult
 from meshfl.node.assembly import Node
 from meshfl.node.http.admission import build_overload_error
