@@ -108,6 +108,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Changing and starting a fleet from one gateway](fleet-control.md)
 - [Fleet health from one node](fleet-health.md)
 - [Reaching any device through one gateway](gateway-queries.md)
+- [The operator's requests across borders](requests-across-borders.md)
 - [The operator's commands at 400,000 nodes](operator-commands.md)
 - [Signed changes from several copies of the state directory](signed-change-chain.md)
 - [Trying a change of settings before it applies](settings-trial.md)

@@ -130,10 +130,14 @@ def wait_for_revocations(gateways: Sequence[Gateway]) -> RevocationStatus:
 
 
 def create_clients(state: OperatorState, urls: Sequence[str]) -> list[NodeClient]:
+    credentials = _read_credentials(state)
+    return [NodeClient(url, *credentials) for url in urls]
+
+
+def _read_credentials(state: OperatorState) -> tuple[str, Path]:
+    """Return the read token and the path of the CA certificate."""
     token = files.decode_file(state.state_directory / files.API_TOKEN_FILE, bytes.decode).strip()
-    return [
-        NodeClient(url, token, state.state_directory / files.CA_CERTIFICATE_FILE) for url in urls
-    ]
+    return token, state.state_directory / files.CA_CERTIFICATE_FILE
 
 
 def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gateway]:
@@ -143,7 +147,6 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
     """
     urls = urls or [entry.api_url for entry in state.entries]
     authority_hash = hash_certificate(state.authority.encode_certificate().decode())
-
     region, foreign_urls = state.registry.region.name, {}
 
     def reach_node(client: NodeClient) -> Gateway | None:
@@ -164,7 +167,7 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
                 return gateways
     for own_region, url in foreign_urls.items():
         with _FINDER_LOCK:
-            finder = _get_route_finder(url, token, ca_file, own_region)
+            finder = _get_route_finder(url, *_read_credentials(state), own_region)
         if reached := finder.send_request(region, lambda client: client.get_changes(0, limit=0)):
             return [Gateway(*reached)]
     return []

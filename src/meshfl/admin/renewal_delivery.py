@@ -21,8 +21,7 @@ from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph
 from meshfl.admin.publishing import FleetChange
 from meshfl.admin.registry import NodeRecord, OperatorState
 from meshfl.client.certificates import CertificateDelivery, deliver_certificate
-from meshfl.client.node import NodeError
-from meshfl.client.routes import MAX_QUERY_COUNT
+from meshfl.client.node import MAX_QUERY_COUNT, NodeError
 from meshfl.node.config import OPERATOR_DIRECTORY, decode_file
 from meshfl.node.credentials import decode_certificate
 from meshfl.storage.files import write_file

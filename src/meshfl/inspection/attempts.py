@@ -4,6 +4,7 @@ On field links, for example, attempts start after 0, 10, 30, 70 and 150 s, and t
 300 s. The result of an earlier attempt still counts.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -25,7 +26,7 @@ from meshfl.protocol.effects import Port
 MAX_LOST_RELAY_COUNT = 3
 # One attempt for each of the 3 devices that a root knows of a border, and one after their probes.
 MAX_LOST_BORDER_COUNT = 4
-BORDER_RETRY_SECONDS = 1.0
+REFUSAL_RETRY_SECONDS = 1.0
 
 
 class QueryAttempts:
@@ -40,7 +41,8 @@ class QueryAttempts:
         """`on_result` is called once, unless the device stops before."""
         self._port, self._relay, self._draw_nonce, self._query = port, relay, draw_nonce, query
         self._on_result: ResultCallback | None = on_result
-        self._lost_relay_count = self._lost_border_count = 0
+        self._lost_relay_count = 0
+        self._refusal_counts: Counter[str] = Counter()
         # That of the newest attempt that has ended.
         self._failure = QueryFailure("timeout")
 
@@ -55,6 +57,8 @@ class QueryAttempts:
             self._send_request()
 
     def _send_request(self) -> None:
+        if self._on_result is None:
+            return
         if isinstance(query := self._query, RegionRequest):
             self._query = replace(query, attempt_index=query.attempt_index + 1)
         request = InspectionRequest(self._draw_nonce(), False, query)
@@ -65,12 +69,14 @@ class QueryAttempts:
             self._finish_query(result)
             return
         self._failure = result
-        if result.cause == "no_border" and self._on_result is not None:
-            self._lost_border_count += 1
-            if self._lost_border_count >= MAX_LOST_BORDER_COUNT:
+        if result.cause in ("no_border", "busy") and isinstance(self._query, RegionRequest):
+            # The timer of such a request suits a lost reply, and is too long for a refusal.
+            self._refusal_counts[result.cause] += 1
+            if self._refusal_counts["no_border"] >= MAX_LOST_BORDER_COUNT:
                 self._finish_query(result)
             else:
-                self._port.call_later(BORDER_RETRY_SECONDS, self._send_request)
+                delay_seconds = REFUSAL_RETRY_SECONDS * self._refusal_counts[result.cause]
+                self._port.call_later(delay_seconds, self._send_request)
         elif result.cause == "link_down":
             self._lost_relay_count += 1
             is_own_link = get_target_index(self._query) == result.link[1]
