@@ -208,7 +208,8 @@ def test_fleet_start_starts_the_regions_that_wait(create_towns):
     fleet.wait_for_new_version(3, 4, 5, 6)
 
 
-def test_report_reads_the_archives_of_all_regions(tmp_path):
+def test_report_reads_the_archives_of_all_regions_in_parallel(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshfl.checker.files.MIN_PARALLEL_BYTES", 0)
     fleet, _ = write_towns(tmp_path / "fleet", [6, 4])
     expected = api.run_fleet(fleet, tmp_path / "state", rounds=2, node_count=2)
     for node in (0, 1):

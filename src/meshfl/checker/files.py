@@ -1,12 +1,12 @@
 """Finds input files and reads histories."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from fnmatch import fnmatchcase
 from io import BytesIO
 from itertools import zip_longest
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, TypeVar
 
 import msgspec
 
@@ -19,6 +19,12 @@ HISTORY_PATTERNS = ("*.jsonl", f"*{RESULTS_SUFFIX}")
 ENTRY_PREFIX = b'{"time"'
 BOOT_TAG = b'"boot"'
 ENTRY_DECODER = msgspec.json.Decoder(Entry)
+# A worker process takes about as long to start as to check this much.
+MIN_PARALLEL_BYTES = 8 << 20
+# Each worker holds the entries of one region.
+MAX_WORKER_COUNT = 16
+
+Result = TypeVar("Result")
 
 
 def find_files(paths: Iterable[Path | str], *patterns: str) -> list[Path]:
@@ -90,8 +96,20 @@ def read_histories(paths: Iterable[Path]) -> Iterator[Entry]:
             )
 
 
-def group_by_region(paths: Sequence[Path]) -> list[list[Path]]:
-    """Split `paths` into groups that share no region, so that one at a time can be in memory."""
+def map_region_files(
+    function: Callable[[list[Path]], Result], paths: Sequence[Path]
+) -> list[Result]:
+    """Call `function` for groups of histories that share no region, on several cores if large."""
+    groups = _group_by_region(paths)
+    if len(groups) == 1 or sum(path.stat().st_size for path in paths) < MIN_PARALLEL_BYTES:
+        return list(map(function, groups))
+    from joblib import Parallel, cpu_count, delayed
+
+    run_tasks = Parallel(min(cpu_count(), len(groups), MAX_WORKER_COUNT))
+    return list(run_tasks(map(delayed(function), groups)))
+
+
+def _group_by_region(paths: Sequence[Path]) -> list[list[Path]]:
     first_entries = {path: next(read_history(path), None) for path in paths}
     boots = {path: e.event for path, e in first_entries.items() if e and isinstance(e.event, Boot)}
     regions = {path: boot.get_region() for path, boot in boots.items()}

@@ -9,12 +9,18 @@ evidence may have been in a lost history, or in the tail of one that ends withou
 
 from collections import ChainMap, defaultdict
 from collections.abc import Iterable
+from functools import partial
 from itertools import combinations
 from pathlib import Path
 
 from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence, expand_ranges
-from meshfl.checker.files import HISTORY_PATTERNS, find_files, group_by_region, read_histories
+from meshfl.checker.files import (
+    HISTORY_PATTERNS,
+    find_files,
+    map_region_files,
+    read_histories,
+)
 from meshfl.checker.liveness import check_connected_lag, check_recovery, check_unserved_devices
 from meshfl.checker.members import check_member_counts
 from meshfl.checker.replay import NodeReplay
@@ -29,10 +35,6 @@ __all__ = ["Verdict", "verify_entries", "verify_histories"]
 
 # A fork breaks many other rules as a consequence.
 FORK_RULES = ("epoch_fork", "skipped_epoch", "version_fork")
-# A worker process takes about as long to start as to check this much.
-MIN_PARALLEL_BYTES = 32 << 20
-# Each worker holds the evidence of one region.
-MAX_WORKER_COUNT = 16
 
 
 def verify_histories(
@@ -42,21 +44,13 @@ def verify_histories(
     assume_complete: bool = False,
 ) -> Verdict:
     """Check history files, result archives and directories of them. See `verify_entries`."""
-    groups = group_by_region(find_files(paths, *HISTORY_PATTERNS))
-    options = faults_end_time, assume_complete
-    byte_count = sum(path.stat().st_size for group in groups for path in group)
-    if len(groups) > 1 and byte_count > MIN_PARALLEL_BYTES:
-        from joblib import Parallel, cpu_count, delayed
-
-        run_tasks = Parallel(min(cpu_count(), len(groups), MAX_WORKER_COUNT))
-        results = run_tasks(delayed(_verify_files)(group, *options) for group in groups)
-    else:
-        results = [_verify_files(group, *options) for group in groups]
-    return join_results(results, *options)
+    verify_files = partial(_verify_files, faults_end_time, assume_complete)
+    results = map_region_files(verify_files, find_files(paths, *HISTORY_PATTERNS))
+    return join_results(results, faults_end_time, assume_complete)
 
 
 def _verify_files(
-    paths: list[Path], faults_end_time: float | None, assume_complete: bool
+    faults_end_time: float | None, assume_complete: bool, paths: list[Path]
 ) -> dict[Region, Verdict]:
     try:
         return verify_regions(read_histories(paths), faults_end_time, assume_complete)

@@ -4,18 +4,19 @@ import heapq
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, pairwise
 from operator import attrgetter
 from pathlib import Path
 
 from meshfl.admin.settings import read_run_config, read_run_end_time
-from meshfl.checker.files import HISTORY_PATTERNS, find_files, group_by_region, read_histories
+from meshfl.checker.files import HISTORY_PATTERNS, find_files, map_region_files, read_histories
 from meshfl.checker.verify import Verdict, join_results, verify_regions
 from meshfl.client.results import is_results_archive, read_results
 from meshfl.errors import InputError
+from meshfl.launcher.packed_history import PackedHistory, pack_history
 from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import CONFIG_FILE
-from meshfl.protocol.history import Boot, Entry, Persist, Provision, Start, Stop, Traffic, Vote
+from meshfl.protocol.history import Boot, Entry, Persist, Provision, Start, Stop, Vote
 from meshfl.protocol.regions import ONLY_REGION, Region
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
@@ -41,9 +42,9 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
     directories = [path for path in paths if path.is_dir()]
     files = find_files(paths, *HISTORY_PATTERNS, CONFIG_FILE)
     history_paths = [path for path in files if path.name != CONFIG_FILE]
-    histories: dict[str, list[Entry]] = {}
-    groups = group_by_region(history_paths)
-    verdict = join_results(verify_regions(_read_histories(group, histories)) for group in groups)
+    regions = map_region_files(_read_histories, history_paths)
+    verdict = join_results(verdicts for verdicts, _ in regions)
+    histories = [history for _, region_histories in regions for history in region_histories]
     if not histories:
         raise InputError(
             "found no history: pass a state directory of `meshfl up`, files of "
@@ -58,22 +59,22 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
         end_times.append(results.run_end_time)
         models |= results.models
     data_directories = [path.parent for path in find_files(directories, STATE_FILE)]
-    observer = observe_histories(fleet, list(histories.values()))
-    observer.end_time = _select_end_time(end_times, histories.values())
-    _annotate_exits(observer, list(histories.values()))
+    observer, outlines = observe_histories(fleet, histories), [h.outline for h in histories]
+    observer.end_time = _select_end_time(end_times, outlines)
+    _annotate_exits(observer, histories)
     return CollectedRun(
         observer,
-        _select_settings(settings, histories.values()),
+        _select_settings(settings, outlines),
         StoredModels(data_directories, models).read_model,
         verdict,
     )
 
 
-def observe_histories(fleet: Fleet, histories: Sequence[list[Entry]]) -> Observer:
+def observe_histories(fleet: Fleet, histories: Sequence[PackedHistory]) -> Observer:
     """Replay one history per node. Devices that are in no history count as stopped."""
     region_histories = defaultdict(list)
     for history in histories:
-        boot = history[0].event
+        boot = history.outline[0].event
         region_histories[boot.get_region() if isinstance(boot, Boot) else ONLY_REGION].append(
             history
         )
@@ -84,27 +85,27 @@ def observe_histories(fleet: Fleet, histories: Sequence[list[Entry]]) -> Observe
     observer, completed_histories = create_observer(fleet.device_ids, fleet.links, regions), []
     for region, group in region_histories.items():
         for history in group:
-            region_observer = select_region(observer, history[0].node, region.name)
+            region_observer = select_region(observer, history.outline[0].node, region.name)
             completed_histories.append(_mark_process_ends(history, region_observer))
         _provision_devices(fleet, region_observer, group)
     observer.add_entries(heapq.merge(*completed_histories, key=attrgetter("time")))
     return observer
 
 
-def _list_initial_ids(region: Region, histories: Iterable[list[Entry]]) -> list[str]:
+def _list_initial_ids(region: Region, histories: Iterable[PackedHistory]) -> list[str]:
     device_ids = {
         index: device_id
-        for entry in chain.from_iterable(histories if region.name else ())
+        for entry in chain.from_iterable(history.outline for history in histories if region.name)
         if isinstance(entry.event, Provision)
         for index, device_id in zip(entry.devices, entry.event.device_ids, strict=True)
     }
     return [device_id for index, device_id in device_ids.items() if index < region.device_count]
 
 
-def _provision_devices(fleet: Fleet, observer: RunObserver, histories: list[list[Entry]]) -> None:
+def _provision_devices(fleet: Fleet, observer: RunObserver, histories: list[PackedHistory]) -> None:
     initial_count, last_initial_index = observer.device_count, 0
     unrecorded_devices = set(range(initial_count))
-    for entry in chain.from_iterable(histories):
+    for entry in chain.from_iterable(history.outline for history in histories):
         if isinstance(entry.event, Provision):
             observer.provision_devices(entry.node, entry.devices, entry.event.device_ids)
             unrecorded_devices.difference_update(entry.devices)
@@ -119,20 +120,23 @@ def _provision_devices(fleet: Fleet, observer: RunObserver, histories: list[list
     observer.stop_devices(list(unrecorded_devices))
 
 
-def _read_histories(paths: Iterable[Path], histories: dict[str, list[Entry]]) -> Iterator[Entry]:
-    """Yield all entries, and add those that an observer needs to `histories`, by node."""
-    # One int object per index, instead of one per occurrence, saves four fifths of the memory.
-    get_shared = dict[int, int]().setdefault
-    for entry in read_histories(paths):
-        if not isinstance(entry.event, Vote | Persist):
-            entry.devices[:] = map(get_shared, entry.devices, entry.devices)
-            histories.setdefault(entry.node, []).append(entry)
-        yield entry
+def _read_histories(paths: list[Path]) -> tuple[dict[Region, Verdict], list[PackedHistory]]:
+    """Verify the files, and return each node's entries that an observer needs."""
+    histories = defaultdict(list)
+
+    def iterate_entries() -> Iterator[Entry]:
+        for entry in read_histories(paths):
+            if not isinstance(entry.event, Vote | Persist):
+                histories[entry.node].append(entry)
+            yield entry
+
+    return verify_regions(iterate_entries()), list(map(pack_history, histories.values()))
 
 
-def _mark_process_ends(history: list[Entry], observer: RunObserver) -> Iterator[Entry]:
+def _mark_process_ends(history: PackedHistory, observer: RunObserver) -> Iterator[Entry]:
     """End each process with a Stop entry of its node, whether it crashed or wrote its own."""
-    for entry, following in zip(history, [*history[1:], None], strict=True):
+    for entry, following in pairwise(chain(history.iterate_entries(), [None])):
+        assert entry is not None
         if not (isinstance(entry.event, Stop) and len(entry.devices) > 1):
             yield entry
         is_last = following is None or isinstance(following.event, Boot)
@@ -141,12 +145,12 @@ def _mark_process_ends(history: list[Entry], observer: RunObserver) -> Iterator[
             yield Entry(time, entry.node, observer.node_devices[entry.node].tolist(), Stop())
 
 
-def _annotate_exits(observer: Observer, histories: Sequence[list[Entry]]) -> None:
+def _annotate_exits(observer: Observer, histories: Sequence[PackedHistory]) -> None:
     """Add an event for each process that ended before the run did."""
-    end_time = observer.end_time or max(h[-1].time for h in histories) - SHUTDOWN_SECONDS
+    end_time = observer.end_time or max(h.end_time for h in histories) - SHUTDOWN_SECONDS
     node_devices = observer.node_devices
     for history in histories:
-        entries = [entry for entry in history if not isinstance(entry.event, Traffic)]
+        entries = history.outline
         for entry, following in zip(entries, [*entries[1:], None], strict=True):
             if isinstance(following.event, Boot) if following else entry.time < end_time:
                 node, has_stopped = entry.node, isinstance(entry.event, Stop)
