@@ -161,4 +161,4 @@ At 0991778c, the campaign passed 800 further schedules, and 60 on radio. An inde
 - Since 25afb562, a repeated path request circulates in a parent cycle until the cycle ends. That happened in 25 of 62 simulated runs with 25% loss and restarts, with at most
   5 forwards per device, and each run recovered. A device now forwards a request at most once per repair time.
 - `under_one_packet_each` keeps its bound, but is less strict than at 0472691. Its former restart list now costs 3,281 bytes against the limit of 3,000, and its present list
-  restarts no neighbor of the root.
+  restarts no neighbor of the root. It restarts one again. The former list still fails: by chance it holds 10 of the devices that a census samples, so the root starts two censuses.

@@ -183,9 +183,10 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
         sampled_count = 20 // stride
         restarted = others[:: len(others) // 20][: 21 - sampled_count]
         restarted += sampled[:: len(sampled) // sampled_count][:sampled_count]
-        if prefers_neighbors:
-            neighbors = sorted(set(spec.neighbors).intersection(leaves).difference(restarted))
-            restarted[: len(neighbors)] = neighbors
+        neighbors = sorted(set(spec.neighbors).intersection(others).difference(restarted))
+        neighbors = neighbors if prefers_neighbors else neighbors[:1]
+        assert neighbors
+        restarted[: len(neighbors)] = neighbors
         for index in restarted:
             set_running(simulation, index, False)
             set_running(simulation, index, True)
