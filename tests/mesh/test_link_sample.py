@@ -1,4 +1,4 @@
-"""Samples of a link's loss, the parents that they lead to, and their storage."""
+"""Samples of a link's loss, the parents that they lead to, and what a restart keeps of links."""
 
 from dataclasses import replace
 
@@ -103,3 +103,21 @@ def test_a_stalled_link_does_not_resume_while_it_works_in_one_direction_only():
     pair.blocked_senders.clear()
     pair.run_for(5)
     assert pair.received[0][2:] == [LinkEvent.RESUMED]
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_a_restarted_device_contacts_only_its_former_tree_links_unless_its_disk_is_blank(is_wiped):
+    plan = plan_fleet(60)
+    relay = int(plan.placement.uplinks[:, 0].max())
+    node = int(plan.placement.device_nodes[relay])
+    with Simulation(plan) as simulation:
+        wait_until_served(simulation, 3, 300)
+        simulation.run_for(30)
+        tree_links = set(get_device(simulation, relay).tree.list_tree_links())
+        simulation.apply_action(SetDeviceRunning(node, relay, is_running=False))
+        simulation.apply_action(SetDeviceRunning(node, relay, is_running=True, wipe=is_wiped))
+        simulation.run_for(120)
+        port, neighbors = get_device(simulation, relay).port, plan.placement.get_neighbors(relay)
+        heard = {neighbor for neighbor in neighbors if port.get_silence_seconds(neighbor) < 120}
+    assert 1 < len(tree_links) < len(neighbors)
+    assert heard == (set(neighbors) if is_wiped else tree_links)

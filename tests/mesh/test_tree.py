@@ -153,18 +153,8 @@ def test_absent_ranges_list_the_longest_gaps_and_in_time_every_other():
     assert {start for bounds in choices for start in bounds[::2]} == {*range(1, 200, 2), 1001}
 
 
-@pytest.mark.parametrize(
-    ("bytes_per_neighbor", "prefers_neighbors"),
-    [
-        (1200, False),
-        pytest.param(
-            0, True, marks=pytest.mark.xfail(strict=True, reason="contact needs handshakes")
-        ),
-    ],
-)
-def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
-    bytes_per_neighbor, prefers_neighbors
-):
+@pytest.mark.parametrize("prefers_neighbors", [False, True])
+def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(prefers_neighbors):
     with Simulation(plan_fleet(900)) as simulation:
         run_to_round(simulation, 3)
         simulation.run_for(30)
@@ -191,9 +181,7 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
             set_running(simulation, index, False)
             set_running(simulation, index, True)
             simulation.run_for(15)
-        # A restarted device contacts its own neighbors, whose part of a handshake takes 1.2 kB.
-        handshake_bytes = bytes_per_neighbor * len(set(spec.neighbors).intersection(restarted))
-        assert list_sent_bytes(simulation)[root] - sent_bytes - handshake_bytes < 20 * 150
+        assert list_sent_bytes(simulation)[root] - sent_bytes < 20 * 150
 
 
 def measure_shortest_proposal():

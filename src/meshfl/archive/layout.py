@@ -11,7 +11,7 @@ host/version/<number><id>   a saved version; never deleted
 host/loss/<number><id>      that version's validation loss, if it has one
 host/saved/<number><id>     that version's holders
 host/named/<number><id>     further holders, which only releases up to 0.4 wrote
-host/links/<index>          the costs of a device's field links; see meshfl.host.link_costs
+host/links/<index>          what a device knows of its field links; see meshfl.host.link_hints
 host/index/...              see meshfl.archive.chain_index
 """
 
@@ -53,7 +53,7 @@ _VERSION_PREFIX = b"host/version/"
 SAVED_PREFIX = b"host/saved/"
 NAMED_PREFIX = b"host/named/"
 INDEX_PREFIX = b"host/index/"
-LINK_COST_PREFIX = b"host/links/"
+LINK_HINT_PREFIX = b"host/links/"
 _LOSS_PREFIX = b"host/loss/"
 _CANDIDATE_PREFIX = b"host/candidate/"
 # Keys that stay valid without the device states, for example in a replacement store.

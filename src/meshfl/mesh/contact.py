@@ -2,8 +2,9 @@
 
 An idle field link is silent, so nothing else would use it. A link may lead to a missing device if:
 
-- This device has restarted, so the neighbor may wait for a parent that has forgotten it. One pass
-  suffices: such a child checks in before the next regular round, and is listed after an early one.
+- This device has restarted, and the link was in its tree at its last write, or its disk is blank.
+  The neighbor may wait for a parent that has forgotten it. One pass suffices: a child that it
+  misses checks in before the next regular round, and is listed after an early one.
 - It is *required*: a signed change has created it, so the neighbor may know neither the link nor
   this address. It forgets both with its disk, so the link is tried after each round of silence. So
   is a link that was down after the round interval had fallen, which the neighbor may not know.
@@ -77,8 +78,10 @@ class NeighborContact:
         # Infinite while no batch is scheduled.
         self._batch_time = math.inf
 
-    def announce_restart(self) -> None:
-        self._uninformed.update(self._neighbors.links)
+    def announce_restart(self, former_links: Iterable[int] | None = None) -> None:
+        """Contact the neighbors among `former_links`, or all if those are unknown."""
+        links = self._neighbors.links.keys()
+        self._uninformed.update(links if former_links is None else links & former_links)
         self._announcement_time = self._port.get_time()
         self._start_pass(PROBE_SECONDS)
 
