@@ -29,12 +29,14 @@ from meshfl.simulator.store import MemoryStore
 
 
 class DeviceBoot:
-    __slots__ = ("boot_id", "deadline", "exchange", "peer_boot_ids")
+    __slots__ = ("boot_id", "deadline", "exchange", "peer_boot_ids", "silent_neighbors")
 
     def __init__(self, boot_id: BootId, exchange: EnrollmentExchange[int]) -> None:
         self.boot_id, self.exchange = boot_id, exchange
         # By neighbor, the boot that its session belongs to.
         self.peer_boot_ids: dict[int, BootId] = {}
+        # Their sessions are older than the first change, so a real node has them already.
+        self.silent_neighbors: set[int] = set()
         # The earliest scheduled call of `take_messages`.
         self.deadline = math.inf
 
@@ -145,6 +147,8 @@ class RadioChanges(NodeChanges):
             exchange = EnrollmentExchange(self._disks[device], MAX_DATAGRAM_BYTES, self._get_holder)
             exchange.is_tree_peer = partial(self._is_tree_peer, device)
             self._boots[device] = DeviceBoot(boot_id, exchange)
+            if not exchange.chain.change_count:
+                self._boots[device].silent_neighbors.update(self._medium.sessions[device])
             for neighbor in self._medium.sessions[device]:
                 self._schedule(self._now, partial(self._send_packet, device, neighbor, b""))
         return self._boots[device]
@@ -183,6 +187,9 @@ class RadioChanges(NodeChanges):
             boot.peer_boot_ids[neighbor] = packet.source_boot_id
             boot.exchange.remove_peer(neighbor)
             boot.exchange.add_peer(neighbor)
+            if neighbor in boot.silent_neighbors:
+                boot.silent_neighbors.remove(neighbor)
+                boot.exchange.peers[neighbor].is_heard = False
             self._send_packet(device, neighbor, b"")
             if is_stale:
                 self._medium.open_session(device, neighbor, self._now)

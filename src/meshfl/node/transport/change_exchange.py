@@ -286,7 +286,7 @@ class ChangeExchange(Generic[PeerKey]):
         if claim != peer.sent_claim and not peer.is_claim_deferred:
             if is_pushed and peer.claim.change_count < count:
                 changes = [chain.signed_changes[count - 1]]
-            elif self.is_tree_peer and not (was_heard or claim.mismatch):
+            elif not (was_heard or claim.mismatch) and self.is_tree_peer and self.is_tree_peer(key):
                 changes = self._list_short_changes(peer.claim.change_count, count)
             peer.sent_claim, peer.status_timer = claim, RetryTimer(now)
             peer.sent_revision += 1
