@@ -33,6 +33,12 @@ class RegionRoles:
         self.proposals: dict[str, Propose] = {}
         self.decided: Propose | None = None
 
+    def is_voter(self, index: int) -> bool:
+        """An enrolled device can be a learner before the roster admits it."""
+        if index < self.device_count or self.decided is None:
+            return True
+        return any(start <= index < stop for start, stop in self.decided.roster)
+
     @cached_property
     def bridges(self) -> list[int]:
         """The devices with the most descendants per link in the shortest-path tree."""
@@ -111,7 +117,8 @@ class FleetTracker:
         region = self._regions[number]
         if isinstance(event, Commit) and event.cluster_id is not None:
             if self._unrecovered:
-                self._unrecovered.difference_update(self.number_devices(number, entry.devices))
+                voters = filter(region.is_voter, entry.devices)
+                self._unrecovered.difference_update(self.number_devices(number, voters))
         elif isinstance(event, WaveEnd) and 2 * event.tree_size > region.device_count:
             region.proposer = entry.devices[0]
             self.phase_counts["bootstrap"] += region.decided is None
