@@ -111,6 +111,8 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The operator's requests across borders](requests-across-borders.md)
 - [The operator's commands at 400,000 nodes](operator-commands.md)
 - [Signed changes from several copies of the state directory](signed-change-chain.md)
+- [Enrollments outside the chain, and revocations as sets](enrollment-bodies.md)
+- [Delivering renewed certificates](certificate-delivery.md)
 - [Trying a change of settings before it applies](settings-trial.md)
 - [Recovery after a lost quorum](recovery.md)
 - [The policy records which versions a rollback withdrew](recorded-withdrawals.md)

@@ -6,11 +6,12 @@ example, if `node-3` does not answer, two of its neighbors hold its certificate 
 """
 
 import ssl
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import cached_property
-from itertools import islice
+from functools import cached_property, partial
+from itertools import chain, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,14 +22,14 @@ from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph
 from meshfl.admin.publishing import FleetChange
 from meshfl.admin.registry import NodeRecord, OperatorState
 from meshfl.client.certificates import CertificateDelivery, deliver_certificate
-from meshfl.client.node import MAX_QUERY_COUNT, NodeError
+from meshfl.client.node import NodeError
 from meshfl.node.config import OPERATOR_DIRECTORY, decode_file
 from meshfl.node.credentials import decode_certificate
 from meshfl.storage.files import write_file
 
 PENDING_DIRECTORY = "renewals"
-# The gateway's other queries remain for the operator's other commands.
-CONCURRENT_COUNT = MAX_QUERY_COUNT // 2
+# A delivery on radio takes several seconds, so these stay within the rate limit of the relays.
+CONCURRENT_COUNT = 4
 HOLDER_COUNT = 2
 MAX_HOLDER_ATTEMPTS = 5
 # After this many nodes in a row that nobody took a certificate for, the mesh is down.
@@ -71,15 +72,24 @@ def list_pending_nodes(state: OperatorState, node_names: Sequence[str] = ()) -> 
 def deliver_pending(
     regions: Iterable[FleetChange], node_names: Sequence[str], *, is_direct: bool
 ) -> Iterator[Outcome]:
-    """With `is_direct`, first try the API of each node in nodes.json."""
-    executor = ThreadPoolExecutor(CONCURRENT_COUNT)
+    """With `is_direct`, first try the API of each node in nodes.json.
+
+    Regions behind different gateways proceed at the same time.
+    """
+    executors: dict[str, ThreadPoolExecutor] = defaultdict(
+        partial(ThreadPoolExecutor, CONCURRENT_COUNT)
+    )
     try:
+        results = []
         for region in regions:
+            executor = executors[next((g.client.gateway_url for g in region.gateways), "")]
             delivery = _RegionDelivery(region.state, region.gateways, is_direct)
             records = list_pending_nodes(region.state, node_names)
-            yield from executor.map(delivery.deliver_certificate, records)
+            results.append(executor.map(delivery.deliver_certificate, records))
+        yield from chain.from_iterable(results)
     finally:
-        executor.shutdown(wait=False, cancel_futures=True)
+        for executor in executors.values():
+            executor.shutdown(wait=False, cancel_futures=True)
 
 
 class _RegionDelivery:

@@ -233,6 +233,11 @@ class NodeClient:
         elif token and not is_loopback(self._parts.hostname or ""):
             raise InputError(f"{url} would receive the token unencrypted; use an https:// URL")
 
+    @property
+    def gateway_url(self) -> str:
+        """The URL that gets the requests, also those for another region."""
+        return self._parts.geturl()
+
     def enter_region(self, region: str) -> "NodeClient":
         """Return a client of the adjacent `region`, for the requests of FORWARDED_PATHS."""
         self._forwarding_slots = self._forwarding_slots or threading.Semaphore(MAX_FORWARDED_COUNT)
