@@ -1,7 +1,9 @@
 """`meshfl device renew` through one gateway, on real nodes that run from copies of their files."""
 
 import shutil
+import signal
 import ssl
+import threading
 
 import pytest
 
@@ -10,6 +12,7 @@ from meshfl.admin.registry import issue_certificate, open_operator_state
 from meshfl.client.certificates import CertificateDelivery, deliver_certificate
 from meshfl.client.node import NodeError
 from meshfl.node.credentials import Credentials
+from meshfl.node.http.mesh_queries import POLL_SECONDS
 from tests.operations.test_change_conflicts import copy_state, run_device_command
 from tests.support.commands import run_command
 from tests.support.network import renew_certificate
@@ -87,6 +90,20 @@ def test_a_node_installs_only_a_later_certificate_of_its_own_key(create_fleet):
             deliver(pem)
     assert path.read_bytes() == renewed
     fleet.check_histories()
+
+
+def test_the_command_waits_for_a_delivery_that_outlasts_one_request(create_fleet):
+    fleet = create_fleet(4, 4, "uniform", "dtls")
+    fleet.start_all()
+    # No wave may find the node absent while it is paused.
+    run_command("fleet", "set", "round_interval_seconds=900", "--state", fleet.state)
+    state, process = copy_state(fleet), fleet.processes[3]
+    process.send_signal(signal.SIGSTOP)
+    timer = threading.Timer(3 * POLL_SECONDS, process.send_signal, [signal.SIGCONT])
+    timer.start()
+    result = run_renew(fleet, state, "--node", "node-3")
+    timer.join()
+    assert result.exit_code == 0 and "1 of 1" in result.output
 
 
 def test_a_resumed_delivery_skips_a_key_that_was_replaced_meanwhile(create_fleet):

@@ -236,7 +236,7 @@ class NodeClient:
     @property
     def gateway_url(self) -> str:
         """The URL that gets the requests, also those for another region."""
-        return self._parts.geturl()
+        return self._parts._replace(query="").geturl()
 
     def enter_region(self, region: str) -> "NodeClient":
         """Return a client of the adjacent `region`, for the requests of FORWARDED_PATHS."""
@@ -383,7 +383,7 @@ class NodeClient:
             time.sleep(delay_seconds)
 
     def _attempt_request(self, method: str, path: str, body: bytes | None) -> bytes | None:
-        """Return None if the gateway, which limits that time, still waits for another region."""
+        """Return None if the gateway, which limits that time, still waits for another node."""
         headers = self._select_headers(method, path)
         try:
             with closing(self._create_connection()) as connection:
@@ -395,7 +395,8 @@ class NodeClient:
         except (OSError, HTTPException) as error:
             raise NodeError(self.url, getattr(error, "strerror", None) or repr(error)) from error
         if response.status < HTTPStatus.MULTIPLE_CHOICES:
-            return None if self.route and response.status == HTTPStatus.ACCEPTED else content
+            is_relayed = self.route or path.startswith(CHANGES_PATH)
+            return None if is_relayed and response.status == HTTPStatus.ACCEPTED else content
         try:
             cause = msgspec.json.decode(content, type=ErrorBody).error
         except msgspec.DecodeError:
