@@ -42,8 +42,10 @@ def publish_issues(fleet, zone_count, issue_hours):
     command_seconds = time.monotonic() - start_time
     for client in map(fleet.get_client, NODES):
         wait_until(
-            lambda client=client: (time := client.list_forecasts()[0].weather_issue_time)
-            and time.timestamp() == timestamps[-1, 0]
+            lambda client=client: (
+                (time := client.list_forecasts()[0].weather_issue_time)
+                and time.timestamp() == timestamps[-1, 0]
+            )
         )
     print(
         f"{np.prod(shape):,} rows: the command took {command_seconds:.1f} s, and all forecasts had "

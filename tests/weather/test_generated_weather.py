@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from meshfl.errors import InputError
+from meshfl.api import InputError, init_fleet, run_fleet
 from meshfl.learning.weather.zone_weather import ZoneWeather
 from meshfl.readings.weather_file import read_weather_file
 from meshfl.synthetic.generator import generate_fleet
@@ -36,3 +36,10 @@ def test_generating_again_removes_only_a_generated_weather_file(tmp_path):
     with pytest.raises(InputError, match="holds a weather file"):
         generate_fleet(tmp_path, 10, days=2, weather=True)
     assert path.read_bytes() == b"own data"
+
+
+def test_up_refuses_zones_that_differ_from_the_provisioned_ones(tmp_path):
+    init_fleet(generate_fleet(tmp_path / "fleet", 10, days=2), tmp_path / "state", node_count=1)
+    fleet = generate_fleet(tmp_path / "fleet", 10, days=2, weather=True)
+    with pytest.raises(InputError, match=r"'zone-\d+' in devices.csv, but was provisioned with ''"):
+        run_fleet(fleet, tmp_path / "state")

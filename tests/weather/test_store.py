@@ -140,3 +140,11 @@ def test_the_operator_signs_only_issues_outside_the_stored_range():
     issues = [build_issue(hour) for hour in (0, 988, 994, 1000, 1003, 1012, 1018, 1024)]
     selected = select_new_issues([*issues, build_issue(1000, "b")], info)
     assert [issue.first_hour for issue in selected] == [1018, 1024, 1000, 994, 988]
+
+
+def test_a_former_gateway_deletes_the_zones_that_it_no_longer_receives():
+    store = open_stores().get_store(0)
+    publish_issues(store, 1, [build_issue(0, zone) for zone in "abc"])
+    store.add_reply(build_reply(1, 2, zone="b"), ["b"])
+    store.add_reply(build_reply(1, 2, build_issue(30 * 24)), ["a"])
+    assert {zone: store.get_publication(zone) for zone in store.logs} == {"a": 2, "b": 2}

@@ -40,8 +40,9 @@ from meshfl.node.config import (
 )
 from meshfl.node.storage.export import open_snapshot
 from meshfl.protocol.policy import TRIED_SETTINGS
-from meshfl.protocol.settings import FleetSettings
+from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.readings.fleet import Fleet
+from meshfl.readings.fleet_weather import find_weather_file
 from meshfl.storage.files import lock_directory
 
 # A saved version needs three failure domains to survive the loss of two nodes.
@@ -194,6 +195,17 @@ def _check_region_size(
     _check_values(state_directory, {"regions": actual_count}, {"regions": requested_count})
 
 
+def _check_weather_zones(zones: Mapping[str, str], specs: Sequence[DeviceSpec]) -> None:
+    """Otherwise the nodes and the evaluation would select different rows of the weather file."""
+    for spec in specs:
+        if (zone := zones.get(spec.device_id, "")) != spec.weather_zone:
+            raise InputError(
+                f"{spec.device_id!r} has the weather_zone {zone!r} in devices.csv, but was "
+                f"provisioned with {spec.weather_zone!r}; restore that column, or choose another "
+                "--state directory"
+            )
+
+
 def _check_devices(fleet: Fleet, state_directory: Path, entries: list[NodeEntry]) -> None:
     """Accept the fleet directory that the state was created for, or that directory moved."""
     original_path = read_fleet_path(entries[0].config)
@@ -203,8 +215,11 @@ def _check_devices(fleet: Fleet, state_directory: Path, entries: list[NodeEntry]
             "pass that fleet, or choose another --state directory"
         )
     device_ids, region_sizes, is_subset = set(fleet.device_ids), {}, True
+    zones = fleet.load_weather_zones() if find_weather_file(fleet.path) else None
     for provisioning in (read_provisioning(entry.config) for entry in entries):
         if provisioning.initial_device_count is not None:
+            if zones is not None and device_ids.issuperset(s.device_id for s in provisioning.specs):
+                _check_weather_zones(zones, provisioning.specs)
             is_subset &= device_ids.issuperset(spec.device_id for spec in provisioning.specs)
             region_sizes[provisioning.region] = provisioning.initial_device_count
     is_complete = any(len(region.names) == len(region_sizes) for region in region_sizes)

@@ -3,14 +3,17 @@
 import asyncio
 import logging
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from meshfl.errors import InputError, MeshflError
 from meshfl.host.host import Host
 from meshfl.learning.weather.zone_weather import ZoneWeather
 from meshfl.readings.fleet_weather import find_weather_file, read_zones_in_subprocess
 from meshfl.weather.issues import get_issue_key
-from meshfl.weather.store import ZoneLog
 from meshfl.weather.wire.messages import Issue
+
+if TYPE_CHECKING:
+    from meshfl.weather.store import ZoneLog
 
 logger = logging.getLogger(__name__)
 

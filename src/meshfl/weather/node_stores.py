@@ -1,8 +1,12 @@
 """The weather stores of a host's devices, and their rows on its disk."""
 
+from typing import TYPE_CHECKING
+
 from meshfl.protocol.store import Store, WriteBatch
 from meshfl.weather.signatures import VerifySignature
-from meshfl.weather.store import WeatherStore
+
+if TYPE_CHECKING:
+    from meshfl.weather.store import WeatherStore
 
 KEY_PREFIX = b"weather/"
 _OWNER_BYTES = 4
@@ -35,11 +39,11 @@ class WeatherStores:
     def is_durable(self) -> bool:
         return not (self._changed_owners or self._unconfirmed_keys)
 
-    def find_store(self, index: int) -> WeatherStore | None:
+    def find_store(self, index: int) -> "WeatherStore | None":
         """Return None if the device has never had weather."""
         return self._stores.get(self._get_owner(index))
 
-    def get_store(self, index: int) -> WeatherStore:
+    def get_store(self, index: int) -> "WeatherStore":
         return self._open_store(self._get_owner(index))
 
     def wipe_device(self, index: int) -> None:
@@ -72,8 +76,11 @@ class WeatherStores:
     def _get_owner(self, index: int) -> int:
         return index if self._has_field_links else _SHARED_OWNER
 
-    def _open_store(self, owner: int) -> WeatherStore:
+    def _open_store(self, owner: int) -> "WeatherStore":
         if owner not in self._stores:
+            # A fleet without weather never loads this module.
+            from meshfl.weather.store import WeatherStore
+
             self._stores[owner] = WeatherStore(
                 self.verify_signature, lambda: self._changed_owners.add(owner)
             )

@@ -138,15 +138,12 @@ class WeatherStore:
             self._set_log(zone, logs[zone])
 
     def complete_publication(self, announcement: Announcement) -> None:
-        """Become a gateway of `announcement`, and delete the zones whose issues have expired."""
+        """Become a gateway of `announcement`."""
         self.add_announcement(announcement)
         if announcement.publication > self.gateway_publication:
             self._header.gateway_publication = announcement.publication
             self._mark_row(_HEADER_KEY)
-            times = {zone: log.newest_issue_time for zone, log in self.logs.items()}
-            min_time = max(times.values(), default=0) - RETENTION_SECONDS
-            for zone in [zone for zone, time in times.items() if time <= min_time]:
-                self._set_log(zone, None)
+            self._delete_expired_zones()
 
     def add_reply(self, reply: WeatherReply, own_zones: Collection[str]) -> None:
         """Raise ProtocolError, and change nothing, if an issue is forged or of another zone."""
@@ -161,6 +158,7 @@ class WeatherStore:
         if has_log and reply.known_publication <= known_publication:
             issues = _select_publications(reply.issues, known_publication, reply.publication)
             self._set_log(zone, self._extend_log(zone, issues, reply.publication))
+            self._delete_expired_zones()
         else:
             self._cache_reply(reply)
 
@@ -197,6 +195,15 @@ class WeatherStore:
             (observation_times[0], observation_times[-1]) if observation_times else None,
             max((by_key[key].publication for key in keys), default=0),
         )
+
+    def _delete_expired_zones(self) -> None:
+        """A log that replies have extended stays, or else its zone would be requested again."""
+        if self.gateway_publication:
+            times = {zone: log.newest_issue_time for zone, log in self.logs.items()}
+            min_time = max(times.values(), default=0) - RETENTION_SECONDS
+            for zone, time in times.items():
+                if time <= min_time and self.logs[zone].publication <= self.gateway_publication:
+                    self._set_log(zone, None)
 
     def _set_log(self, zone: str, log: ZoneLog | None) -> None:
         if log is None:

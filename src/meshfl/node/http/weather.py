@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from typing import TYPE_CHECKING
 
 from aiohttp import web
 from msgspec import MsgspecError, msgpack
@@ -11,8 +12,10 @@ from meshfl.errors import InputError, StorageError
 from meshfl.node.assembly import Node
 from meshfl.node.http.requests import BodyReader, build_json, decode_body
 from meshfl.weather.signatures import encode_gateway_grant
-from meshfl.weather.store import WeatherStore
 from meshfl.weather.wire.messages import Announcement, SignedIssue
+
+if TYPE_CHECKING:
+    from meshfl.weather.store import WeatherStore
 
 # Below a client's timeout of 5 s.
 WRITE_TIMEOUT_SECONDS = 4.0
@@ -63,7 +66,7 @@ class WeatherHandlers:
         self._node.host.weather.verify_signature(payload, page.grant)
         return issues, announcement
 
-    def _get_store(self) -> WeatherStore:
+    def _get_store(self) -> "WeatherStore":
         if (index := next(iter(self._node.host.specs), None)) is None:
             raise web.HTTPServiceUnavailable(text="this node has no device")
         return self._node.host.weather.get_store(index)
