@@ -53,6 +53,8 @@ def run_forecast(
     print(f"Model: {model}")
     print(f"Origin: {forecast.origin.isoformat()}")
     print(f"Stale: yes ({forecast.stale_reason})" if forecast.stale else "Stale: no")
+    if forecast.weather_issue_time is not None:
+        print(f"Weather: issued {forecast.weather_issue_time.isoformat()}")
     if forecast.peak_kw is not None:
         print(f"Peak: {forecast.peak_kw:.3f} kW (90%: {forecast.peak_upper_kw:.3f} kW)")
     if (probability := forecast.overload_probability) is not None:

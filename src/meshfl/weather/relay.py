@@ -96,8 +96,8 @@ class WeatherRelay:
             self._handle_reply(message)
         self._send_replies()
 
-    def handle_contact(self, neighbor: int) -> None:
-        """Call this after any other message of a neighbor, which may have become a child."""
+    def handle_wave_reply(self, neighbor: int) -> None:
+        """A new child that knows any announcement has sent a notice before its first reply."""
         is_new = neighbor not in self._sent_notices and neighbor not in self._received_notices
         if is_new and neighbor in self._tree.children:
             self.update_routes()
