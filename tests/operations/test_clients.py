@@ -170,6 +170,7 @@ def test_responses_match_the_openapi_document(running_fleet, document):
         "index": certificate.devices[0],
     }
     bodies = {"/v1/changes/search": {"token": 1, "query": ""}, "/v1/changes/certificate": delivery}
+    bodies["/v1/weather/issues"] = {"issues": []}
     for template in document["paths"]:
         check_response(template, 200, body=bodies.get(template, ()))
         if "{" in template:

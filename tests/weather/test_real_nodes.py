@@ -13,7 +13,7 @@ from msgspec import json, msgpack
 from meshfl import api
 from meshfl.admin.authority import create_authority
 from meshfl.admin.registry import open_operator_state
-from meshfl.client.weather import WEATHER_PATH, WeatherPage
+from meshfl.client.weather import ISSUES_PATH, WeatherPage
 from meshfl.weather.signatures import encode_gateway_grant, sign_announcement, sign_issue
 from meshfl.weather.wire.messages import Issue
 from tests.support.commands import run_command
@@ -168,7 +168,7 @@ def test_forged_replayed_and_older_issues_change_nothing(create_weather_fleet, m
     fleet.start_all()
 
     def record_request(client, method, path, body=None):
-        bodies.extend([body] if path == WEATHER_PATH and body else [])
+        bodies.extend([body] if path == ISSUES_PATH else [])
         return send_request(client, method, path, body)
 
     with monkeypatch.context() as patch:
@@ -183,7 +183,7 @@ def test_forged_replayed_and_older_issues_change_nothing(create_weather_fleet, m
         result = weather.publish_issues(0, *times)
         assert result.issue_count == 0 and result.skipped_count > 0
     for body in bodies:
-        gateway.send_request("POST", WEATHER_PATH, body)
+        gateway.send_request("POST", ISSUES_PATH, body)
     now, sign_payload = int(time.time()) + 100, create_authority("other").sign_payload
     issue = Issue(expected[1].zones[0].weather_zone, now, now // 3600, (b"\1", b"", b""))
     with open_operator_state(fleet.state) as state:
@@ -197,7 +197,7 @@ def test_forged_replayed_and_older_issues_change_nothing(create_weather_fleet, m
         json.encode(WeatherPage([b"\x93\xff"])),
     ):
         with pytest.raises(api.NodeError) as refusal:
-            other.send_request("POST", WEATHER_PATH, body)
+            other.send_request("POST", ISSUES_PATH, body)
         assert refusal.value.status == 400
     assert (gateway.get_weather(), other.get_weather()) == expected
 

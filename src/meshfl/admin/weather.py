@@ -14,7 +14,7 @@ from msgspec import json, msgpack
 from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.weather import WEATHER_PAGE_BYTES, WEATHER_PATH, WeatherInfo, WeatherPage
+from meshfl.client.weather import ISSUES_PATH, WEATHER_PAGE_BYTES, WeatherInfo, WeatherPage
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import read_node_list
 from meshfl.weather.issues import RETENTION_SECONDS, select_retained_issues
@@ -176,7 +176,7 @@ def _post_issues(
         pages = map(WeatherPage, _split_pages([encoded[issue] for issue in selections[client]]))
         try:
             for page in (*pages, WeatherPage([], announcement, grant)):
-                client.send_request("POST", WEATHER_PATH, json.encode(page))
+                client.send_request("POST", ISSUES_PATH, json.encode(page))
         except NodeError as error:
             return error
         return None

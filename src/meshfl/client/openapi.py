@@ -228,7 +228,7 @@ OPERATIONS = (
     Operation("getWeather", weather.WEATHER_PATH, "The weather on this node", weather.WeatherInfo),
     Operation(
         "postWeather",
-        weather.WEATHER_PATH,
+        weather.ISSUES_PATH,
         "Deliver weather that `meshfl fleet weather` signed",
         weather.WeatherReceipt,
         request=weather.WeatherPage,

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 WEATHER_PATH = "/v1/weather"
+ISSUES_PATH = f"{WEATHER_PATH}/issues"
 # A node verifies a page of this size in about 0.1 s.
 WEATHER_PAGE_BYTES = 100_000
 

@@ -7,7 +7,14 @@ from typing import TYPE_CHECKING
 from aiohttp import web
 from msgspec import MsgspecError, msgpack
 
-from meshfl.client.weather import WEATHER_PATH, WeatherInfo, WeatherPage, WeatherReceipt, ZoneInfo
+from meshfl.client.weather import (
+    ISSUES_PATH,
+    WEATHER_PATH,
+    WeatherInfo,
+    WeatherPage,
+    WeatherReceipt,
+    ZoneInfo,
+)
 from meshfl.errors import InputError, StorageError
 from meshfl.node.assembly import Node
 from meshfl.node.http.requests import BodyReader, build_json, decode_body
@@ -30,7 +37,7 @@ class WeatherHandlers:
         self._body_reader = BodyReader(node.driver.request_gate)
 
     def build_routes(self) -> list[web.RouteDef]:
-        return [web.get(WEATHER_PATH, self._get_weather), web.post(WEATHER_PATH, self._post_page)]
+        return [web.get(WEATHER_PATH, self._get_weather), web.post(ISSUES_PATH, self._post_page)]
 
     async def _get_weather(self, _: web.Request) -> web.Response:
         store = self._get_store()
