@@ -67,6 +67,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Rounds with a slow disk](slow-disks.md)
 - [Rounds and failover on many machines](failover.md)
 - [Protocol levels](protocol-levels.md)
+- [Regions: one log per part of the mesh](regions.md)
 
 ## Mesh and radio
 

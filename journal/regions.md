@@ -1,0 +1,98 @@
+# Regions: one log per part of the mesh
+
+## The problem
+
+One quorum spanned the whole fleet. Of three islands, two never trained, and the third reported a healthy "whole fleet". With messages, at 12,800 devices, two crossing cuts
+left 17% of the devices training (0% in three of five seeds), and four towns without their bridges left none.
+
+## Options
+
+An earlier study applied the quorum rules to the components of 400,000 devices, without messages.
+
+| Design | Two crossing cuts | Towns without bridges | Storm | Outcome |
+|---|---|---|---|---|
+| One log | 6 to 21% | 0% | 100% | The default on a connected mesh: one model per group |
+| A log per cluster | 19 to 45% | 26% | 100% | Rejected. A cluster that is mixed over the territory loses its majority with the fleet |
+| Regions of 12,500 | 88 to 90% | 97% | 96 to 97% | Built |
+
+With messages (`benchmarks/region_availability.py`, 12,800 devices in 32 regions, 5 seeds):
+
+| Fault | One log | Regions |
+|---|---|---|
+| Two crossing cuts, 256 nodes | 16.6% | 84.5% (80.6 to 89.3%) |
+| The same on 1,000 nodes, as at 400,000 devices | Not run | 86.4% (84.5 to 90.3%) |
+| Towns without bridges | 0% | 99.1% |
+| Storm | 100% | 96.8% (93.0 to 100%) |
+
+The simulator cuts between nodes. With 8 nodes per region, a cut can leave 4 on each side, and then neither has a majority. Regions lose in a storm, because a region that
+restarts as a whole needs three quarters of its devices, where one log confirms them from outside.
+
+## A region is a whole fleet
+
+Each region has its own `fleet_id`, registry and chain of signed changes, and its device indexes start at 0. So consensus, the tree, the archive and the checker's rules did
+not change, and the simulator's histories of one region kept their digests (`benchmarks/history_digests.py`).
+
+Fleet-wide indexes would have spared the fault injector and the observer a translation. They were rejected on paper: a region's registry and member table are dense in the
+index, so their size would have grown with the fleet.
+
+Four things had to be fleet-wide, or bound to a region:
+
+| Thing | Risk | Solution |
+|---|---|---|
+| Signed changes | One authority signs all chains, so change 0 of one region was valid in every other, where it would revoke another device | The signature covers the region's name. It costs no byte |
+| Cluster identifiers | `c1`, and `m7-c1` after a new horizon, would name different models | Each starts with the region's key |
+| New node numbers | Two copies of the state directory, enrolling in different regions, would pick the same name without any conflict between their chains | One block of numbers per region. Numbers in turn were the first attempt, but a batch of enrollments is shorter with consecutive ones |
+| Captures | `audit` takes a device that receives and never sends for a missing capture, and another region's device of the same index hid it | A capture's file name starts with the region's key |
+
+## The shape of a region
+
+`--region-size` bisects by the difference of the hop distances to the two ends of the diameter, and gives each side's stray parts to the other. The guess was that straight cuts
+through the coordinates would give more compact regions, which fewer cuts cross. By quorum rules, at 64,000 devices in 32 regions and 30 pairs of cuts:
+
+| Mesh | By hops | By coordinates | The smaller cut of both | Border links, in that order |
+|---|---|---|---|---|
+| Square | 89.2% | 88.9% | 89.5% | 33,900, 26,800, 26,000 |
+| Towns | 92.8% | 92.7% | 92.7% | 27,800, 22,300, 22,300 |
+| City | 87.7% | 87.7% | 87.7% | 37,900, 29,600, 30,000 |
+| Streets | 89.3% | 88.8% | 89.6% | 21,800, 20,700, 19,300 |
+
+Coordinates save a fifth of the border links, and no availability against cuts. Without bridges they keep 100% instead of 98.1%. Hops stayed, because they need no positions.
+
+The simulator first drew link qualities for each region by itself. That guaranteed each a connected backbone of good links, which a division without a survey does not have.
+It now draws them for the whole mesh, before the division.
+
+## Islands of one or two devices
+
+They cannot save a version. A node needs one `fleet_id` from its first start, so such an island is provisioned in the nearest region, outside its first roster. A link to that
+region admits it as before. A link to another revokes and enrolls it, which needs a new node directory. A node that could change its region by itself would have needed
+a second identity in its data directory, for a rare case.
+
+## The fleet's round
+
+Regions run their rounds independently, and back to back a small one is soon far ahead. A percentile over all regions' rounds would then be that of the fastest. So a report's
+round ends when every region with a majority has completed it, and lasts as long as in the slowest. A region counts for 3 s after it has lost its majority, because the nodes of
+a run do not stop at once.
+
+## Regions against the cluster-tree modes
+
+`python -m benchmarks.radio_field --link-profile wisun-150 --conditions restarts --intervals 3 --seeds 1`, with 4 regions. Each cell is the median round, and the most that one
+device sent in an interval. The runs of 4,000 devices predate the exchange between regions.
+
+| Fleet | One log | Regions | `cluster-parents` | `cluster-aggregators` |
+|---|---|---|---|---|
+| 4,000, `regional` | 21 s, 56 kB | 17 s, 84 kB | 37 s, 60 kB | 34 s, 60 kB |
+| 4,000, `bridges` | 26 s, 115 kB | 17 s, 96 kB | 33 s, 114 kB | 36 s, 115 kB |
+| 12,000, `regional` | 29 s, 84 kB | 24 s, 129 kB | 38 s, 111 kB | 48 s, 107 kB |
+
+Regions have the shortest rounds in all three, but the least loaded busiest device in only one: each region's root still receives a sum per group from each child, and there are more
+roots to be the worst. So the modes stay. In both of them, 2 of the 12,000 devices were 4 rounds behind at one sample.
+
+## Large fleets
+
+| Command, on 4 busy cores | Before | After |
+|---|---|---|
+| `report` of 1 million devices in 80 regions, without the evaluation | 132 s (under the profiler), 3.4 GB | 45 s, 2.1 GB, with regions verified in parallel and their entries compressed |
+| `verify` of the same histories | | 22 s, 0.1 GB in the largest process |
+| `init` of 4 million devices in 320 regions | | 95 s under the profiler, 6.8 GB: 33 s to divide, 30 s to plan the trees, 20 s to write |
+
+The histories were 40 renamed copies of a real run of two regions.
