@@ -80,6 +80,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Fewer rules in the mesh layer](mesh-rules.md)
 - [The tree on imperfect radio](imperfect-radio.md)
 - [Planning on surveyed links](surveyed-links.md)
+- [Measuring links without a survey](measured-links.md)
 - [One rule for contact on field links](neighbor-contact.md)
 - [Imperfect links in the simulator, and the bytes that they revealed](radio-bytes.md)
 - [Rounds on radio: the busiest device and the critical path](radio-rounds.md)

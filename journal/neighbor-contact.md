@@ -32,3 +32,5 @@ With this rule and the restoration of witnesses, two cases of `tests/simulator/t
 budget of 20 kB: `regional` with signed changes sends 29 kB, and `streets` with a storm and a cut 32 kB. In
 `tests/mesh/test_tree.py`, a neighbor's handshake takes the root to 3,073 bytes against 3,000. All three are strict
 expected failures.
+
+**Since.** A restarted device [contacts only its former tree links](measured-links.md#stored-hints), and the third test passes.
