@@ -17,7 +17,7 @@ from meshfl.protocol.history import Candidate
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.messages import ForkNotice
 from meshfl.protocol.records import Bundle
-from meshfl.protocol.round_messages import HeadTransfer, ModelTransfer, ProposalPart
+from meshfl.protocol.round_messages import HeadPart, HeadTransfer, ModelTransfer, ProposalPart
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.votes import Votes
 from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
@@ -83,6 +83,7 @@ def test_a_malformed_encoding_closes_only_its_connection(monkeypatch, profile, m
     "build_message",
     [
         lambda _: ProposalPart(1, 0, True, b"\0"),
+        lambda _: HeadPart(0, True, b"\0"),
         lambda serving: ModelTransfer(b"\xff", serving.model_hash),
     ],
 )

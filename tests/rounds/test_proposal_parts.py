@@ -5,7 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from meshfl.device import proposal_parts
+from meshfl.device.head_parts import HeadRelay
 from meshfl.device.proposal_parts import ProposalRelay
+from meshfl.device.replica import Replica
 from meshfl.errors import ProtocolError
 from meshfl.mesh.link import Link, LinkOptions
 from meshfl.mesh.link_quality import LinkQuality
@@ -16,6 +18,7 @@ from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import ProposalPart, Propose
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import plan_fleet, run_to_round
+from tests.support.simulated_fleet import check_promises
 
 CHILD, LATE_CHILD = 1, 2
 
@@ -77,3 +80,24 @@ def test_a_fleet_trains_although_every_proposal_has_many_parts(monkeypatch):
     with Simulation(plan_fleet(120)) as simulation:
         assert len(run_to_round(simulation, 3)) == 120
     assert not any(e.event.timed_out for e in simulation.entries if isinstance(e.event, WaveEnd))
+
+
+def test_devices_that_missed_a_proposal_forward_its_epoch_before_they_have_all_of_it(monkeypatch):
+    monkeypatch.setattr(proposal_parts, "MAX_PART_BYTES", 20)
+    add_part, early_receivers = HeadRelay.add_part, set()
+
+    def record_receivers(relay, part, receivers):
+        early_receivers.update(() if part.is_last else receivers)
+        return add_part(relay, part, receivers)
+
+    def skip_second_proposal(replica, head_number, *arguments):
+        if head_number != 2 or replica.core.index not in missing:
+            accept(replica, head_number, *arguments)
+
+    accept, missing = Replica.accept, set(range(80, 120))
+    monkeypatch.setattr(Replica, "accept", skip_second_proposal)
+    monkeypatch.setattr(HeadRelay, "add_part", record_receivers)
+    with Simulation(plan_fleet(120)) as simulation:
+        assert len(run_to_round(simulation, 3)) == 120
+    assert early_receivers and early_receivers <= missing
+    check_promises(simulation)
