@@ -3,11 +3,13 @@
 python benchmarks/command_times.py run --devices 20000
 python benchmarks/command_times.py offline --devices 20000
 python benchmarks/command_times.py operator --devices 400000
+python benchmarks/command_times.py overloads --devices 12000
 python benchmarks/command_times.py up --devices 400000 --nodes 32
 
 `run` uses real nodes on this machine. `offline` generates, imports and simulates. `operator`
 provisions one node per device, which takes 45 kB of disk each, and starts none; `init` ends after
-that step. `up` times a new fleet's first round, and verifies its history.
+that step. `up` times a new fleet's first round, and verifies its history. `overloads` uses real
+nodes with a horizon of one day.
 """
 
 import argparse
@@ -44,13 +46,36 @@ def time_command(arguments: str) -> None:
     print(f"{seconds:7.1f} s {cpu_seconds:7.1f} s CPU  {arguments}", flush=True)
 
 
+def wait_until_ready(nodes: LocalFleet) -> None:
+    while not all(node.is_ready() for node in connect_fleet("state").nodes):
+        time.sleep(1)
+        nodes.poll_nodes()
+
+
+def time_overloads(device_count: int, node_count: int) -> None:
+    time_command(f"generate fleet --devices {device_count}")
+    time_command(f"up fleet --state state --nodes {node_count} --horizon 96 --rounds 2")
+    fleet = open_fleet("fleet")
+    rows = "".join(f"{device_id},250\n" for device_id in fleet.device_ids)
+    Path("ratings.csv").write_text("device_id,rating_kw\n" + rows)
+    time_command("device rate --from ratings.csv --state state")
+    with LocalFleet(fleet, Path("state"), ["--round-interval=900"]) as nodes:
+        wait_until_ready(nodes)
+        for options in ("", "", "--json --min-probability 0"):
+            time_command(f"overloads --state state {options}")
+        time_command("forecast --all --output all.parquet --state state")
+        node = connect_fleet("state").nodes[0]
+        for request in (node.get_fleet, node.list_accuracy, node.list_overloads):
+            start_time = time.monotonic()
+            request()
+            print(f"{time.monotonic() - start_time:9.3f} s {request.__name__} of one node")
+
+
 def time_run_commands(device_count: int, node_count: int) -> None:
     time_command(f"generate fleet --devices {device_count} --tag-samples")
     time_command(f"up fleet --state state --nodes {node_count} --rounds 2 --capture state/capture")
     with LocalFleet(open_fleet("fleet"), Path("state"), ["--round-interval=900"]) as nodes:
-        while not all(node.is_ready() for node in connect_fleet("state").nodes):
-            time.sleep(1)
-            nodes.poll_nodes()
+        wait_until_ready(nodes)
         for command in ("status", "forecast d0000007", "export --all --output models"):
             time_command(f"{command} --state state")
         for name in ("first.parquet", "second.csv"):
@@ -117,7 +142,9 @@ def time_changes(device_count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("commands", choices=["run", "offline", "operator", "init", "up"])
+    parser.add_argument(
+        "commands", choices=["run", "offline", "operator", "init", "up", "overloads"]
+    )
     parser.add_argument("--devices", type=int, default=20_000)
     parser.add_argument("--nodes", type=int, default=3)
     arguments = parser.parse_args()
@@ -126,6 +153,8 @@ def main() -> None:
             time_run_commands(arguments.devices, arguments.nodes)
         elif arguments.commands == "offline":
             time_offline_commands(arguments.devices)
+        elif arguments.commands == "overloads":
+            time_overloads(arguments.devices, arguments.nodes)
         elif arguments.commands == "up":
             time_first_round(arguments.devices, arguments.nodes)
         else:

@@ -12,6 +12,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
@@ -24,10 +25,10 @@ from meshfl.readings.fleet import open_fleet
 PROBABILITY_BINS = [0, 0.1, 0.3, 0.5, 0.7, 0.9, 1.01]
 
 
-def compute_ratings(sample, quantile):
+def compute_ratings(sample, quantile, train_fraction):
     """Return the rating of each origin's device."""
     slot_count = count_slots(sample.fleet.step_seconds)
-    day_count = sample.fleet.get_train_step_count(TRAIN_FRACTION) // slot_count
+    day_count = sample.fleet.get_train_step_count(train_fraction) // slot_count
     days = np.abs(sample.loads[:, : day_count * slot_count]).reshape(-1, day_count, slot_count)
     return np.nanquantile(np.fmax.reduce(days, axis=2), quantile, axis=1)[sample.rows]
 
@@ -74,16 +75,19 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--model", default="analog")
     parser.add_argument("--rating-quantile", type=float, default=0.9)
+    parser.add_argument("--train-fraction", type=float, default=TRAIN_FRACTION)
     arguments = parser.parse_args()
-    fleet, sample = arguments.fleet, OriginSample(arguments.fleet)
+    fleet, train_fraction = arguments.fleet, arguments.train_fraction
+    sample = OriginSample(fleet, train_fraction)
     with threadpool_limits(1):
         settings, _ = load_workload(fleet, horizon=arguments.horizon, model=arguments.model)
+        settings = replace(settings, train_fraction=train_fraction)
         models = simulate_models(fleet, settings, arguments.rounds, arguments.seed)
         forecasts = sample.list_forecasts(settings, models)
     actual = sample.get_actual_loads(arguments.horizon)
     (origins,) = np.isfinite(actual).all(axis=1).nonzero()
     forecasts, actual = [forecasts[origin] for origin in origins], actual[origins]
-    ratings = compute_ratings(sample, arguments.rating_quantile)[origins]
+    ratings = compute_ratings(sample, arguments.rating_quantile, train_fraction)[origins]
     print_coverage(forecasts, actual.max(axis=1))
     print_alarms(forecasts, ratings, np.abs(actual).max(axis=1) > ratings)
 

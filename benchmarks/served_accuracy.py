@@ -38,8 +38,8 @@ BOOTSTRAP_COUNT = 1000
 class OriginSample:
     """Held-out readings that a whole day follows. It is also a source of histories, by origin."""
 
-    def __init__(self, fleet):
-        self.fleet, split = fleet, fleet.get_train_step_count(TRAIN_FRACTION)
+    def __init__(self, fleet, train_fraction=TRAIN_FRACTION):
+        self.fleet, split = fleet, fleet.get_train_step_count(train_fraction)
         self.loads = fleet.load_series(range(len(fleet.device_ids))).values
         scales = np.ma.masked_invalid(np.abs(self.loads[:, :split])).mean(axis=1).filled(0)
         is_origin = np.isfinite(self.loads) & (scales > 0)[:, None]

@@ -32,7 +32,7 @@ def test_quantiles_and_probabilities_match_a_known_process(correlation, horizon)
     peaks = estimate_peaks(LoadDistribution(*outputs), np.float32(history), 900)
     actual = future.max(axis=1)
     assert np.mean(actual <= [peak.median_kw for peak in peaks]) == pytest.approx(0.5, abs=0.08)
-    assert np.mean(actual <= [peak.upper_kw for peak in peaks]) == pytest.approx(0.9, abs=0.04)
+    assert np.mean(actual <= [peak.upper_kw for peak in peaks]) == pytest.approx(0.9, abs=0.05)
     rating_kw = np.quantile(actual, 0.7)
     probabilities = [peak.compute_overload_probability(rating_kw) for peak in peaks]
     assert np.mean(probabilities) == pytest.approx(0.3, abs=0.06)
@@ -47,6 +47,20 @@ def test_the_served_peak_covers_the_next_day(model):
         assert max(forecast.upper_kw) <= forecast.peak.upper_kw
     is_covered = loads[:, -96:].max(axis=1) <= [forecast.peak.upper_kw for forecast in forecasts]
     assert is_covered.mean() >= 0.8
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_past_peaks_correct_the_tail(sign):
+    random = np.random.default_rng(4)
+    histories = np.repeat(random.normal(100, 10, (1, 28, 96)), 3, axis=0)
+    histories[0] = histories[0].clip(max=115)
+    histories[2, :, 40] += random.exponential(80, 28)
+    outputs = np.ones((4, 3, 96, 1)) * np.reshape([100, 100, 87, 113], (4, 1, 1, 1))
+    outputs = outputs if sign > 0 else -outputs[[0, 1, 3, 2]]
+    readings = np.float32(sign * histories.reshape(3, -1))
+    peaks = estimate_peaks(LoadDistribution(*np.float32(outputs)), readings, 900)
+    capped, normal, erratic = (peak.compute_overload_probability(131) for peak in peaks)
+    assert 2 * capped < normal < 0.7 * erratic
 
 
 def test_the_peak_of_one_step_is_its_forecast():

@@ -3,11 +3,11 @@
 A peak is at least as high as each of its steps. With 96 independent steps, for example, the load
 exceeds one of their 90% quantiles almost surely. So the forecast's quantiles give each step's
 distribution, fixed sample paths join the steps, and the device's readings select how strongly the
-steps of a path correlate (journal/peak-forecasts.md).
+steps of a path correlate. Its past peaks then correct the upper tail (journal/peak-forecasts.md).
 """
 
 import hashlib
-from functools import cache, lru_cache
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +17,9 @@ from meshfl.learning.arrays import Floats, count_steps
 from meshfl.learning.calendar import count_slots
 from meshfl.learning.error_codes import remove_error_codes
 from meshfl.learning.forecaster import LoadDistribution, compute_load_limits
+from meshfl.learning.past_peaks import measure_past_rises
 from meshfl.learning.rounding import MAX_COARSE_RATIO, round_coarsely, round_readings
+from meshfl.learning.window import MIN_SCALE_KW
 
 # With this count, the 50% and the 90% quantile each fall on one path.
 PATH_COUNT = 505
@@ -27,6 +29,9 @@ _CORRELATION_STEPS = 672
 _LEVEL_COUNT = 32
 # A table of paths takes 1 kB per lead. The correlation of one device spans few levels.
 _MAX_CACHED_TABLES = _LEVEL_COUNT + 1
+# Past peaks from before a change of the load must not distort the tail further than this.
+_MAX_RISE_RATIO = 4
+_GOLDEN_FRACTION = (5**0.5 - 1) / 2
 
 
 class Peak(NamedTuple):
@@ -57,16 +62,16 @@ def estimate_peaks(
     """
     readings = round_readings(values)
     remove_error_codes(readings)
-    remove_error_codes(readings)
     readings = round_coarsely(readings) if is_new else readings
-    levels = _estimate_correlation_levels(readings, count_slots(step_seconds))
+    horizon, slot_count = loads.median.shape[1], count_slots(step_seconds)
+    levels = _estimate_correlation_levels(readings, slot_count)
     if is_repeat is not None:
         readings[is_repeat] = np.nan
     lowest, highest = compute_load_limits(readings / np.float32(MAX_COARSE_RATIO if is_new else 1))
     peaks, troughs = np.empty((2, len(values), PATH_COUNT), np.float32)
     rises, falls = loads.upper - loads.median, loads.median - loads.lower
     for level in set(levels.tolist()):
-        deviations = _get_deviations().take(_draw_ranks(level, loads.median.shape[1]))
+        deviations = _draw_deviations(level, horizon).astype(np.float32)
         above, below = np.maximum(deviations, 0), np.minimum(deviations, 0)
         for row in np.flatnonzero(levels == level).tolist():
             paths = above * rises[row]
@@ -74,15 +79,33 @@ def estimate_peaks(
             paths += loads.median[row]
             paths.max(axis=0, out=peaks[row])
             paths.min(axis=0, out=troughs[row])
+    # [peak or negated trough, device, ...]
+    extremes = np.array([peaks, -troughs])
+    floors = np.array([loads.upper.max(axis=1), -loads.lower.min(axis=1)])
+    # Past peaks count half for a day, and not at all for one step, which the forecast describes.
+    weight = min((horizon - 1) / slot_count, 1) / 2
+    past_rises = measure_past_rises(readings, horizon, slot_count)[..., None]
+    _stretch_tails(extremes, past_rises, weight, floors)
     # The bound of an earlier origin, which an incomplete step blends in, can be wider.
-    highest_upper = loads.upper.max(axis=1)
-    lowest, highest = np.fmin(lowest, loads.lower.min(axis=1)), np.fmax(highest, highest_upper)
-    peaks, troughs = peaks.clip(lowest, highest), troughs.clip(lowest, highest)
-    medians, uppers = np.sort(peaks)[:, _QUANTILE_RANKS].T
-    # The sum of a median and a rise can be one unit in the last place below the quantile.
-    uppers = np.maximum(uppers, highest_upper[:, 0])
-    magnitudes = map(np.ndarray.tobytes, np.maximum(peaks, -troughs))
+    np.minimum(extremes, np.fmax([highest, -lowest], floors), out=extremes)
+    medians, uppers = np.sort(extremes[0])[:, _QUANTILE_RANKS].T
+    # The paths' quantiles of a step can lie slightly below the forecast's.
+    medians = np.maximum(medians, loads.median.max(axis=1)[:, 0])
+    uppers = np.maximum(uppers, floors[0, :, 0])
+    magnitudes = map(np.ndarray.tobytes, extremes.max(axis=0))
     return list(map(Peak, (medians + 0).tolist(), (uppers + 0).tolist(), magnitudes))
+
+
+def _stretch_tails(extremes: Floats, past_rises: Floats, weight: float, floors: Floats) -> None:
+    """Scale the upper half of each row of `extremes`, so that its rise approaches `past_rises`.
+
+    A rise runs from the 50% to the 90% quantile. The latter stays at or above `floors`.
+    """
+    medians, uppers = np.split(np.sort(extremes)[..., _QUANTILE_RANKS], 2, axis=-1)
+    rises = np.maximum(uppers - medians, np.float32(MIN_SCALE_KW))
+    ratios = np.nan_to_num(past_rises / rises, nan=1).clip(1 / _MAX_RISE_RATIO, _MAX_RISE_RATIO)
+    factors = np.maximum(ratios**weight, np.minimum((floors - medians) / rises, 1))
+    extremes += (factors - 1) * np.maximum(extremes - medians, 0)
 
 
 def _estimate_correlation_levels(readings: Floats, slot_count: int) -> NDArray[np.intp]:
@@ -103,27 +126,31 @@ def _estimate_correlation_levels(readings: Floats, slot_count: int) -> NDArray[n
     return np.asarray(levels, np.intp)
 
 
-@cache
-def _get_deviations() -> Floats:
-    """Return nearly normal quantiles (Tukey's lambda of 0.14), in units of the 90% quantile."""
-    probabilities = (np.arange(PATH_COUNT) + 0.5) / PATH_COUNT
-    quantiles = probabilities**0.14 - probabilities[::-1] ** 0.14
-    return np.asarray(quantiles / quantiles[_QUANTILE_RANKS[1]], np.float32)
+def _compute_deviations(offset: float) -> Floats:
+    """Return nearly normal quantiles (Tukey's lambda of 0.14), in units of the 90% quantile.
+
+    Each lies at `offset`, from 0 to 1, within its equal share of the probability.
+    """
+    probabilities = np.append((np.arange(PATH_COUNT) + offset) / PATH_COUNT, 0.9)
+    quantiles = probabilities**0.14 - (1 - probabilities) ** 0.14
+    return np.asarray(quantiles[:-1] / quantiles[-1], np.float32)
 
 
 @lru_cache(maxsize=_MAX_CACHED_TABLES)
-def _draw_ranks(level: int, horizon: int) -> NDArray[np.uint16]:
-    """Return [lead, path]: the ranks of an autoregression that starts without an error.
+def _draw_deviations(level: int, horizon: int) -> NDArray[np.float16]:
+    """Return [lead, path]: an autoregression that starts without an error, ranked at each lead.
 
-    Each lead has every rank once, so the paths reproduce each step's quantiles exactly.
+    Each lead has every quantile once. Their offsets differ, or a long horizon's highest deviation
+    would always be the same.
     """
     # The signs of two normal variables with this correlation differ as often as `level` says.
     correlation = np.float32(np.cos(np.pi / 2 * level / _LEVEL_COUNT))
-    ranks = np.empty((horizon, PATH_COUNT), np.uint16)
-    errors = np.zeros(PATH_COUNT, np.float32)
+    deviations = np.empty((horizon, PATH_COUNT), np.float16)
+    errors, innovations = np.zeros(PATH_COUNT, np.float32), _compute_deviations(0.5)
     for lead in range(horizon):
         stream = hashlib.shake_128(b"%d,%d" % (level, lead)).digest(4 * PATH_COUNT)
         order = np.frombuffer(stream, "<u4").argsort(kind="stable")
-        errors = correlation * errors + _get_deviations()[order]
-        ranks[lead, errors.argsort(kind="stable")] = np.arange(PATH_COUNT)
-    return ranks
+        errors = correlation * errors + innovations[order]
+        offset = (0.5 + lead * _GOLDEN_FRACTION) % 1
+        deviations[lead, errors.argsort(kind="stable")] = _compute_deviations(offset)
+    return deviations

@@ -1,0 +1,57 @@
+# The peak of a forecast, and where a rating lives
+
+**Problem.** On sums of households, the next day's peak exceeded the highest `upper_kw` on 24% to 32% of the origins, and alarms from `load_kw` missed
+a third to three quarters of the overloads. The peak needs the joint distribution of all steps. It must work for every model, keep no state, and
+cost little beside a forecast of 1 to 3 ms.
+
+## How to join the steps
+
+Measured offline on the private model's forecasts, at 800 to 2,400 origins over each fleet's whole range. Each cell is the share of the next day's peaks under the 90% quantile, and in
+brackets the sum of the pinball losses at 50% and 90%, in thousandths of the mean load. Rows of one block share their origins.
+
+| Option | Sums of 10 to 300 households | 5 substations | Buildings | Households |
+|---|---|---|---|---|
+| The highest `median_kw` and `upper_kw` | 76% (219) | 81% (277) | 81% (66) | 71% (1,116) |
+| Independent steps | 91% (195) | 98% (383) | 90% (63) | 90% (786) |
+| The quantiles of the last 14 peaks | 84% (202) | 89% (222) | 91% (86) | 89% (643) |
+| Autoregressive paths, normal tails | 89% (179) | 95% (217) | 85% (58) | 89% (775) |
+| The same, logistic tails | 93% (181) | 97% (228) | 87% (57) | 94% (797) |
+| The device's own past errors as paths | 89% (178) | 93% (224) | 88% (57) | 95% (731) |
+| *Second block* | | | | |
+| Past errors as paths | 91% (159) | 93% (228) | 86% (60) | 94% (795) |
+| **Paths that start without an error, correlation from signs** | 92% (166) | 93% (224) | 88% (60) | 89% (858) |
+| The same, with a second, slow component | 92% (165) | 93% (224) | 88% (60) | 89% (851) |
+
+Past errors as paths are slightly better, but need weeks of history, and one faulty day becomes 4% of the paths. Signs ignore spikes, and fall back to
+independent steps. A stationary autoregression covered 83% on substations at 4 leads, and one that starts without an error 85%. A new output of the network was not tried: it
+would not see the weather's correction, or the blend of an incomplete step.
+
+## The tail
+
+With the clusters' models, `benchmarks/overload_alarms.py` then gave 81% on the sums and 96% to 97% on the substations, where the target is 85% to 95%.
+The guess was that a better correlation would close both gaps. It moved neither by more than two points. The substations' peaks are capped, so a normal tail is too long.
+The sums' steps are too low in a cold autumn: in the last ten days only 80% of them lie under `upper_kw`.
+
+| Use of the device's past daily peaks | Sums of 30 to 300; last 20% | 9 substations; last 20% | Buildings | Households |
+|---|---|---|---|---|
+| None | 85% (116); 79% | 93% (207); 96% | 87% (68) | 90% (852) |
+| Only an autoregression on them | 86% (127); 78% | 91% (195); 94% | 93% (87) | 92% (647) |
+| Only yesterday's peak and its past changes | 89% (125); 84% | 94% (221); 95% | 94% (93) | |
+| Both quantiles, averaged with the paths' by precision | 85% (117); 78% | 92% (186); 95% | 89% (68) | 90% (716) |
+| **The geometric mean of both distances from the 50% to the 90% quantile** | 86% (115); 78% | 90% (204); 93% | 91% (68) | 90% (819) |
+
+Averaging has the lowest loss, but it moves the median toward past peaks, which are wrong after every load transfer that the network has learned to follow. The chosen option changes
+only the upper tail, by a factor of at most 2. At full weight it covered 94% to 96% of the substations' peaks at 4 leads, so its weight grows with the horizon. No option
+reached 85% in the cold spell; that needs unbiased steps or the weather. These fleets were used for the choice, so the manual's figures on them are not independent of it.
+
+Two mistakes showed only in tests on a known process. Rounding to 8 bits turns small errors into zeros; ignoring those overstated the correlation, and the median covered 38%.
+Giving every lead the same 505 quantiles capped a day's peak at 3.06 standard deviations, and every probability under 17% became 0 for white noise.
+
+## Ratings
+
+| Option | Result |
+|---|---|
+| A field of the device's spec | An enrollment is signed data that other nodes receive |
+| Encrypted to its node in the signed change | Reaches a remote node without a copy, but adds a cipher and bytes for every receiver. Not built |
+| A table in `node.toml` | Every launcher and command would parse 12,500 entries per node of a large fleet. Not built |
+| **A file in the node's directory, reread when it changes** | A new node's directory is copied anyway. An existing fleet gets ratings without a restart |
