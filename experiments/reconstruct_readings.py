@@ -90,10 +90,7 @@ def observe_round(versions, series, stop: int, round_number: int, member_count: 
 
 
 def create_score_observer(version, series):
-    """Return a function from a number of readings to each device's live accuracy.
-
-    The scores change with every reading, as with hourly steps. That is the observer's best case.
-    """
+    """Return a function from a number of readings to each device's live accuracy."""
     step_seconds = series.step_seconds
 
     @cache
@@ -107,7 +104,7 @@ def create_score_observer(version, series):
 
     def score_device(row, stop):
         history = Series(series.first_step, series.values[row, :stop])
-        readings = live_accuracy.select_readings(history, step_seconds, step_seconds)
+        readings = live_accuracy.select_readings(history, step_seconds)
         stages = readings and live_accuracy.score_forecasts(
             readings, 4, partial(replay_forecast, row)
         )
@@ -201,7 +198,8 @@ def main() -> None:
 
         if arguments.unprotected:
             stack.enter_context(patch.object(baseline, "MIN_PROFILE_DAYS", 0))
-            stack.enter_context(patch.object(live_accuracy, "ORIGIN_COUNT", 99))
+            constants = {"ORIGIN_COUNT": 99, "REFRESH_SECONDS": 0, "MIN_REFRESH_STEPS": 1}
+            stack.enter_context(patch.multiple(live_accuracy, **constants))
             for module in ("window", "baseline", "mlp", "live_accuracy"):
                 stack.enter_context(
                     patch(f"meshfl.learning.{module}.draw_private_noise", draw_zeros)
@@ -209,7 +207,7 @@ def main() -> None:
         if arguments.whole_day:
             print("days, then R^2 from 96 rounds")
             for days in arguments.days:
-                print(days, f"{decode_day(observe, days * 86_400 // fleet.step_seconds):.2f}")
+                print(days, f"{decode_day(observe, days * 86_400 // fleet.step_seconds):.3f}")
             return
         print("days, then R^2 from: signature, profile, one update, two consecutive updates")
         if arguments.network:
@@ -226,7 +224,7 @@ def main() -> None:
             if arguments.network:
                 observations = observe_round(pair, series, step_count, round_number, 1)[0]
                 scores.append(decode_targets(observations[:, None], window.loads[:, None], False))
-            print(days, *(f"{score:.2f}" for score in scores), flush=True)
+            print(days, *(f"{score:.3f}" for score in scores), flush=True)
 
 
 if __name__ == "__main__":

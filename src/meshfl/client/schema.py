@@ -245,7 +245,7 @@ class Relay(Struct, frozen=True):
 class ClusterAccuracy(Struct, frozen=True):
     """Means over `device_count` sampled members, of the forecasts for their newest day of readings.
 
-    Errors are mean absolute errors over a device's mean absolute load: of `median_kw`, and of
+    Errors are mean absolute errors over that day's mean absolute load: of `median_kw`, and of
     repeating the origin's reading. `bias` is `load_kw` minus the reading, in that unit. `coverage`
     is the share of the readings between `lower_kw` and `upper_kw`.
     """

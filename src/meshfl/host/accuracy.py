@@ -3,6 +3,8 @@
 A wave never waits for a score. It takes the device's last one, and asks the driver for the next.
 """
 
+from collections.abc import Callable
+
 from meshfl.protocol.accuracy import AccuracyRow, Score, encode_rows
 from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.records import Epoch
@@ -17,13 +19,18 @@ PANEL_EPOCHS = 672
 _DRAW_RANGE = 1 << 32
 
 
+def draw_score(index: int) -> Score:
+    """Return a score for the simulator, where no client reads it. It deflates like a real one."""
+    return Score(*(draw_integer(index, field) % 1000 / 2000 for field in range(len(Score._fields))))
+
+
 class AccuracyPanel:
     def __init__(self) -> None:
         # By device index. The driver removes the requests, and sets the scores.
         self.requests: dict[int, None] = {}
         self.scores: dict[int, Score] = {}
-        # Stands for the scores of a driver that computes none, but counts their bytes.
-        self.default_score: Score | None = None
+        # Supplies the scores of a driver that computes none, but counts their bytes.
+        self.get_default_score: Callable[[int], Score | None] = lambda _: None
 
     def report_device(self, index: int, status: DeviceStatus, head: Epoch) -> bytes:
         """Return the device's encoded row, which is empty unless it is in its cluster's panel."""
@@ -39,5 +46,5 @@ class AccuracyPanel:
             self.scores.pop(index, None)
             return b""
         self.requests[index] = None
-        score = self.scores.get(index, self.default_score)
+        score = self.scores.get(index) or self.get_default_score(index)
         return encode_rows([AccuracyRow(cluster_index, 1, score)]) if score else b""

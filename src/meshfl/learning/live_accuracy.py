@@ -2,7 +2,8 @@
 
 A parent sees a leaf's score, and the difference of two exact scores is the newest reading's own
 error. So a score uses a few secret origins and secret weights, which all change with the readings,
-and it changes only once an hour (journal/live-accuracy.md).
+and it changes at most once an hour. Errors grow with the load, so their unit is the day's own mean,
+which hides whether the day was unusually high (journal/live-accuracy.md).
 """
 
 from collections.abc import Callable
@@ -28,15 +29,21 @@ from meshfl.protocol.accuracy import MAX_ERROR, Score
 from meshfl.readings.series import Series, SeriesBatch
 
 ORIGIN_COUNT = 8
-REFRESH_SECONDS = 3600
+# A score changes after this time, and after at least this many new steps.
+REFRESH_SECONDS, MIN_REFRESH_STEPS = 3600, 4
 # With steps over an hour, a score covers more than a day, so that it describes no single reading.
 MIN_SCORED_STEPS = 24
-# A spike of a faulty sensor counts as an error of this many times the device's mean load.
+# A spike of a faulty sensor counts as an error of this many times the day's mean load.
 MAX_STEP_ERROR = 10
+# The unit of an idle day's errors, as a share of the device's usual mean absolute load.
+MIN_DAY_SCALE = 0.25
+# The bias and the coverage also tell a high day from a low one, so each gets secret noise of up to
+# this much: the bias in units of the served error. It averages out over a cluster.
+BIAS_NOISE, COVERAGE_NOISE = 1.0, 0.2
 
 
 class ScoredReadings(NamedTuple):
-    # Rounded, and up to the last full hour. The last `scored_count` are the targets.
+    # Rounded, and up to the last full block of steps. The last `scored_count` are the targets.
     series: Series
     step_seconds: int
     scored_count: int
@@ -45,13 +52,11 @@ class ScoredReadings(NamedTuple):
         return hash((self.series.end_step, self.series.values.tobytes()))
 
 
-def select_readings(
-    history: Series, step_seconds: int, refresh_seconds: int = REFRESH_SECONDS
-) -> ScoredReadings | None:
+def select_readings(history: Series, step_seconds: int) -> ScoredReadings | None:
     """Return None if over half of the newest day is missing, or if the sensor was new before it."""
     if not len(indexes := np.flatnonzero(find_readings(history.values))):
         return None
-    block_steps = max(refresh_seconds // step_seconds, 1)
+    block_steps = max(REFRESH_SECONDS // step_seconds, MIN_REFRESH_STEPS)
     end_step = (history.first_step + int(indexes[-1]) + 1) // block_steps * block_steps
     first_step, values = history.copy_range(end_step - WINDOW_STEPS, end_step)
     values = round_readings(values)
@@ -69,8 +74,8 @@ def score_forecasts(
 ) -> Stages[Score | None]:
     """`replay_forecast` forecasts from the readings before a step. Each call is one stage."""
     series, step_seconds, scored_count = readings
-    noise = draw_private_noise(series.values[None], ORIGIN_COUNT * (1 + horizon))
-    noise = noise.reshape(ORIGIN_COUNT, -1)
+    [draws] = draw_private_noise(series.values[None], 2 + ORIGIN_COUNT * (1 + horizon))
+    noise = draws[2:].reshape(ORIGIN_COUNT, -1)
     targets = series.clip_range(series.end_step - scored_count, series.end_step)
     # One origin lies in each equal part of the origins that have a target.
     fractions = (np.arange(ORIGIN_COUNT) + (noise[:, 0] + 1) / 2) / ORIGIN_COUNT
@@ -89,8 +94,12 @@ def score_forecasts(
     if 2 * np.any(is_scored, axis=1).sum() < ORIGIN_COUNT or not weights.any():
         return None
     batch = SeriesBatch(series.values[None], series.first_step, step_seconds, "UTC")
-    terms[:-1] /= build_window(batch, horizon, is_training=False).scales
+    window = build_window(batch, horizon, is_training=False)
+    is_target = window.observed[0, -scored_count:] > 0
+    day_scale = np.abs(window.loads[0, -scored_count:][is_target]).mean()
+    terms[:-1] /= window.scales * max(day_scale, MIN_DAY_SCALE)
     means = terms[:, is_scored].clip(-MAX_STEP_ERROR, MAX_STEP_ERROR) @ weights / weights.sum()
+    means[2:] += draws[:2] * [BIAS_NOISE * means[0], COVERAGE_NOISE]
     return Score(*means.clip(-MAX_ERROR, MAX_ERROR).tolist())
 
 

@@ -12,11 +12,14 @@ MAX_HISTORY_LENGTH = 84
 
 
 def describe_accuracy(report: HealthReport) -> list[ClusterAccuracy]:
-    return [
-        ClusterAccuracy(report.cluster_ids[index], count, *(round(mean, 4) for mean in score))
-        for index, count, score in decode_rows(report.health.accuracy)
-        if index < len(report.cluster_ids)
-    ]
+    rows = []
+    for index, count, score in decode_rows(report.health.accuracy):
+        if index < len(report.cluster_ids):
+            # The devices' noise can move the mean coverage out of its range.
+            means = score._replace(coverage=min(max(score.coverage, 0.0), 1.0))
+            rounded = (round(mean, 4) for mean in means)
+            rows.append(ClusterAccuracy(report.cluster_ids[index], count, *rounded))
+    return rows
 
 
 class AccuracyHistory:

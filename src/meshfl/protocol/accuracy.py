@@ -1,7 +1,7 @@
 """The live accuracy of clusters, as the fleet's health carries it: one row of means per cluster.
 
 Every device forwards all rows in each report, so they are packed into 10 bytes each. Errors are in
-units of a device's mean absolute load, and hold no value in kW.
+units of a device's mean absolute load on the scored day, and hold no value in kW.
 """
 
 from collections.abc import Iterable

@@ -17,12 +17,12 @@ from meshfl.admin.placement import format_node_name
 from meshfl.archive.layout import format_store
 from meshfl.checker.capture import CaptureWriter
 from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, StopNode
+from meshfl.host.accuracy import draw_score
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback, Recorder
 from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
 from meshfl.protocol import history
-from meshfl.protocol.accuracy import Score
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.channel import Channel
 from meshfl.simulator.connections import Connections
@@ -248,8 +248,7 @@ class SimulatedNode:
             record=record,
             capture=self._capture.write_message if self._capture else None,
         )
-        # No client reads a simulated score, and every score takes the same bytes.
-        host.health.accuracy_panel.default_score = Score(0, 0, 0, 0)
+        host.health.accuracy_panel.get_default_score = draw_score
         return host
 
     def _stop_process(self, mode: StopMode) -> None:

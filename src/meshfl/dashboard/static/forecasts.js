@@ -19,12 +19,15 @@ const formatTime = (unixSeconds) =>
 function createErrorChart(points, endSeconds) {
   if (!points.length) return null;
   const extended = [...points, [Math.max(endSeconds, points.at(-1)[0]), ...points.at(-1).slice(1)]];
+  const [served, persistence] = [1, 2].map((column) => Math.max(...points.map((point) => point[column])));
+  // A day ahead, persistence is so much worse that its range would flatten the served error.
+  const highest = Math.max(served, Math.min(persistence, 1.5 * served));
   return createChart(
     [1, 2].map((column) => extended.map((point) => [point[0], point[column]])),
     { range: [extended[0][0], extended.at(-1)[0]], format: formatTime },
-    { range: [0, Math.max(...points.flatMap((point) => point.slice(1)))], format: formatPercent },
-    "Mean absolute error, as a share of the mean load. Solid: served. Dashed: the last reading.",
-    300,
+    { range: [0, highest], format: formatPercent },
+    "Mean absolute error, as a share of the mean load. Solid: served. Dashed: repeating the last reading.",
+    260,
   );
 }
 
@@ -39,12 +42,13 @@ export function renderAccuracy(snapshot) {
       createColorLabel(getClusterColor(snapshot, row.cluster_id), row.cluster_id),
       createErrorChart(points, snapshot.poll_unix_seconds),
       markProblem(formatPercent(row.served_error), isDegraded),
+      formatPercent(row.persistence_error),
       `${row.bias > 0 ? "+" : ""}${formatPercent(row.bias)}`,
       markProblem(formatPercent(row.coverage, 0), row.coverage < MIN_COVERAGE),
       row.device_count,
     ];
   });
-  const headers = ["Cluster", "Error (last reading dashed)", "Error", "Bias", "Coverage", "Devices"];
+  const headers = ["Cluster", "Error (persistence dashed)", "Error", "Persistence", "Bias", "Coverage", "Devices"];
   const emptyText = isKnown
     ? "A cluster appears once 3 of its devices have scored a day of forecasts."
     : "Unknown: the fleet's health is outdated.";
