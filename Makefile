@@ -8,13 +8,18 @@ LOWEST_TESTS ?= tests/readings tests/report tests/compatibility tests/end_to_end
 
 .PHONY: install demo lint test test-lowest
 
-install: .venv/.installed
+install: .venv/.installed .venv/pandas
 
 .venv/.installed: pyproject.toml
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --editable ".[dev]"
 	$(BIN)/python -m compileall -q src
 	touch $@
+
+# For the test of docs/forecasters-guide.md. On the import path, PyArrow would load it into every
+# command that reads a table, which costs 30 MB.
+.venv/pandas: | .venv/.installed
+	$(BIN)/pip install --quiet --no-deps --target $@ pandas
 
 demo: install
 	$(BIN)/meshfl demo

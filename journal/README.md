@@ -35,6 +35,8 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Prediction intervals](intervals.md)
 - [Sensors without history, incomplete steps and wrong clocks](new-sensors.md)
 - [A cheaper update, and a baseline that closes the gaps to ridge](training-kernel.md)
+- [The peak of a forecast, and where a rating lives](peak-forecasts.md)
+- [Live accuracy without revealing readings](live-accuracy.md)
 - [Reconstructing readings from a leaf's messages](reconstruction.md)
 
 ## Rounds and saved versions
