@@ -33,6 +33,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Single households do not follow a step (open)](household-steps.md)
 - [The expected load follows the served median](expected-load.md)
 - [Prediction intervals](intervals.md)
+- [A private weather correction after the network](weather-correction.md)
 - [Sensors without history, incomplete steps and wrong clocks](new-sensors.md)
 - [A cheaper update, and a baseline that closes the gaps to ridge](training-kernel.md)
 - [The peak of a forecast, and where a rating lives](peak-forecasts.md)
@@ -90,6 +91,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The busiest device](busiest-device.md)
 - [A transport for one-device nodes on radio](field-transport.md)
 - [Stalls that no failure detector saw](silent-stalls.md)
+- [Weather travels by zone, on the tree](weather-relay.md)
 
 ## Nodes and readings
 
