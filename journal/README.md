@@ -71,6 +71,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Rounds and failover on many machines](failover.md)
 - [Protocol levels](protocol-levels.md)
 - [Regions: one log per part of the mesh](regions.md)
+- [Gossip between regions](gossip-between-regions.md)
 
 ## Mesh and radio
 
