@@ -16,6 +16,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Three of 25 random uniform fleets got two clusters (two still do)](uniform-fleets.md)
 - [Exact member counts](member-counts.md)
 - [A complete member table, and first models without a choice wave](complete-member-table.md)
+- [Lists of restarted devices follow their requests](routed-marker-lists.md)
 - [Locked clusters and learners](locked-clusters.md)
 - [IFCA, DFCA and unclustered gossip learning](clustered-baselines.md)
 

@@ -18,6 +18,7 @@ Exempting the round in the checker: that would loosen the rule.
 candidate that both validations reject counts as rejected twice.
 
 **Not covered.** A retry still waits for the next record if it arrives after the proposal has left, during a choice wave, or on field
-links, where a second collect wave costs too many bytes. No seed is known to break the lag bound in those ways.
+links, where a second collect wave costs too many bytes. The seed later broke the lag bound in the first way, so an
+epoch that cannot admit a device now [lists it as a learner](../complete-member-table.md).
 
 **Test.** `tests/rounds/test_late_join_retry.py`, and the seed in `tests/simulator/failed_seeds.txt`.

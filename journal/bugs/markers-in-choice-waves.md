@@ -16,4 +16,4 @@ held the rest until the propose wave, whose markers are newer than the record.
 
 **Cost.** At most one request and one reply per link and choice wave.
 
-**Test.** `test_the_choice_wave_replaces_the_markers_that_many_devices_have_lost` in `tests/mesh/test_field_joins.py`.
+**Since then.** A first partition has [no choice wave](../complete-member-table.md), and large requests leave at once instead.

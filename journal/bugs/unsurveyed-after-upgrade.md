@@ -10,6 +10,8 @@ clusters of 10 and 75 members had counts of 25 and 85, and the first was paused 
 **Fix.** Those devices count at most as the members that the record carried over. That now needs no roll call. As in release 0.3.0, only the
 proposer that saw the record knows the bound, so a failover before the others are confirmed leaves the higher count until they return.
 
+Since the [complete table](../complete-member-table.md), they become uncounted after a first partition, and keep the higher count after a later one.
+
 **Cost.** None for other records.
 
 **Tests.** `test_a_partition_of_release_0_3_with_unsurveyed_devices_gets_exact_counts` in `tests/simulator/test_partition_counts.py`, and
