@@ -38,8 +38,15 @@ def test_a_large_switched_load_is_no_code(base_kw, peak_kw, noise):
     assert forecast_histories([loads], "local")[0, 1, 0] == pytest.approx(peak_kw, rel=0.2)
 
 
+def test_a_huge_new_load_is_followed_while_it_lasts_and_forecast_once_it_has_recurred():
+    loads = generate_schedule(range(7), range(8, 16), 5, 2000)
+    loads[: 20 * 96] = generate_schedule([], [], 5, 0)[: 20 * 96]
+    actual = forecast_histories([loads[: 20 * 96 + 48], loads[: 24 * 96 + 32]], "local")
+    np.testing.assert_allclose(actual[:, 1, 0], 2000, rtol=0.2)
+
+
 def test_a_constant_load_with_a_brief_standby_is_no_code():
     values = np.full((1, 100), 5000, np.float32)
     values[0, 40:60] = 3
-    remove_error_codes(values)
+    remove_error_codes(values, 96)
     assert np.isfinite(values).all()

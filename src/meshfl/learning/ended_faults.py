@@ -29,7 +29,8 @@ _Mask = NDArray[np.bool_]
 
 def remove_ended_faults(batch: SeriesBatch, horizon: int) -> None:
     """Replace the faults and error codes in `batch` with NaN, in place."""
-    remove_error_codes(batch.values, _MIN_REMAINING_DAYS * count_slots(batch.step_seconds))
+    day_steps = count_slots(batch.step_seconds)
+    remove_error_codes(batch.values, day_steps, _MIN_REMAINING_DAYS * day_steps)
     ordered = np.sort(np.abs(batch.values))
     lower, upper, is_known = ordered[:, :-2], ordered[:, 1:-1], ordered[:, 2:] >= 0
     is_jump = (upper / _MIN_FAULT_RATIO > lower) & (lower > 0) & is_known

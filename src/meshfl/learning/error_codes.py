@@ -1,37 +1,51 @@
-"""Turns error codes into gaps: exact values that are far above all other readings of a device.
+"""Turns readings far above all others into gaps, unless they behave like a switched load.
 
-For example, 65535 among readings under 60 kW is a code, however often it recurs. A switched load of
-that size would vary from one reading to the next, and leave partial steps between both levels. The
+For example, 65535 among readings under 60 kW is an error code, however often it recurs. A load of
+that size would leave partial steps between both levels, or else vary and follow a schedule. The
 network cannot learn this difference, since it is free of scale: to it, a daily code is a timer.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, count_steps
+from meshfl.learning.arrays import Floats
 
-# A code exceeds every other magnitude, plus _STANDBY_KW, by this factor. The sum keeps a constant
-# load of under 300 kW with a tiny standby load from counting as a code.
-_MIN_CODE_RATIO, _STANDBY_KW = 30, 10
+# A fault exceeds every other magnitude, plus _STANDBY_KW, by this factor. The sum keeps any load of
+# under 300 kW from counting as one, however small its standby load is.
+_MIN_FAULT_RATIO, _STANDBY_KW = 30, 10
 _MAX_CODE_COUNT = 2
+# This share of a scheduled load's readings has a counterpart a day or a week away.
+_MIN_RECURRING_SHARE = 0.75
 
 
-def remove_error_codes(values: Floats, min_remaining_count: int = 1) -> None:
-    """Replace the codes in `values`, [device, step] in kW, with NaN.
+def remove_error_codes(values: Floats, day_steps: int, min_remaining_count: int = 1) -> None:
+    """Replace the faults in `values`, [device, step] in kW, with NaN.
 
     A row keeps them if its other readings are fewer than they, or than `min_remaining_count`.
     """
     magnitudes = np.abs(values)
-    peaks = np.fmax.reduce(magnitudes, 1, initial=0)
-    (rows,) = (peaks > _MIN_CODE_RATIO * _STANDBY_KW).nonzero()
+    (rows,) = (np.fmax.reduce(magnitudes, 1, initial=0) > _MIN_FAULT_RATIO * _STANDBY_KW).nonzero()
     if not len(rows):
         return
-    magnitudes, peaks = magnitudes[rows], peaks[rows, None]
-    for _ in range(_MAX_CODE_COUNT):
-        is_lower = magnitudes < peaks
-        lower_peaks = np.fmax.reduce(np.where(is_lower, magnitudes, 0), 1, keepdims=True)
-        is_isolated = (peaks / _MIN_CODE_RATIO > lower_peaks + _STANDBY_KW) & (lower_peaks > 0)
-        for index in np.flatnonzero(is_isolated):
-            is_code = magnitudes[index] >= peaks[index]
-            if count_steps(is_lower[index]) >= max(int(is_code.sum()), min_remaining_count):
-                values[rows[index], is_code] = np.nan
-        peaks = lower_peaks
+    ordered = np.sort(magnitudes[rows])
+    lower, upper = ordered[:, :-1], ordered[:, 1:]
+    is_jump = (upper / _MIN_FAULT_RATIO > lower + _STANDBY_KW) & (lower > 0)
+    # From the highest jump of each row to its lowest.
+    for index, rank in np.argwhere(is_jump)[::-1]:
+        series = values[rows[index]]
+        is_high = np.abs(series) > lower[index, rank]
+        if rank + 1 >= max(int(is_high.sum()), min_remaining_count):
+            series[_select_faults(series, is_high, day_steps)] = np.nan
+
+
+def _select_faults(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -> NDArray[np.bool_]:
+    if len(set(series[is_high].tolist())) <= _MAX_CODE_COUNT:
+        return is_high
+    is_recurring = np.zeros_like(is_high)
+    for lag in day_steps, 7 * day_steps:
+        is_recurring[lag:] |= is_high[:-lag]
+        is_recurring[:-lag] |= is_high[lag:]
+    if is_recurring[is_high].mean() >= _MIN_RECURRING_SHARE:
+        return np.zeros_like(is_high)
+    # What has not ended may be a step.
+    return is_high & (np.arange(len(series)) < np.flatnonzero(np.isfinite(series) & ~is_high)[-1])

@@ -60,7 +60,7 @@ def select_readings(history: Series, step_seconds: int) -> ScoredReadings | None
     end_step = (history.first_step + int(indexes[-1]) + 1) // block_steps * block_steps
     first_step, values = history.copy_range(end_step - WINDOW_STEPS, end_step)
     values = round_readings(values)
-    remove_error_codes(values[None])
+    remove_error_codes(values[None], count_slots(step_seconds))
     scored_count = min(max(count_slots(step_seconds), MIN_SCORED_STEPS), WINDOW_STEPS // 2)
     if find_readings(values[-scored_count:]).mean() < 0.5:
         return None

@@ -61,7 +61,7 @@ def estimate_peaks(
     The other arguments are those of forecaster.forecast_loads, whose rounding and bound apply.
     """
     readings = round_readings(values)
-    remove_error_codes(readings)
+    remove_error_codes(readings, count_slots(step_seconds))
     readings = round_coarsely(readings) if is_new else readings
     horizon, slot_count = loads.median.shape[1], count_slots(step_seconds)
     levels = _estimate_correlation_levels(readings, slot_count)

@@ -25,6 +25,9 @@ CLIP_NORM = 0.4
 # The network's robust loss discounts peaks, which leaves the mean of a spiky load 5% too low.
 BIAS_WEIGHT = 1.5
 VALIDATION_EXAMPLE_COUNT = 2 * CHUNK_SIZE
+# Clipping and the injected faults lower the mean, against the term of BIAS_WEIGHT. This offsets
+# them (journal/second-network.md).
+_STABILIZERS = Stabilizers(underestimate_factor=1.3)
 
 # With this weight, the pinball losses of a normal error add up to its mean absolute value.
 _PINBALL_WEIGHT = 0.7
@@ -42,7 +45,9 @@ def compute_adapter_gradient(
 
     def compute_loss_gradient(examples: Examples) -> Floats:
         weights = sampler.draw_secret_weights(len(examples.targets))
-        return project_gradients(compute_gradients(network, examples, weights)[1])
+        return project_gradients(
+            compute_gradients(network, examples, weights, None, _STABILIZERS)[1]
+        )
 
     event_origins = sampler.draw_origins(is_allowed, 1).repeat(EVENT_EXAMPLE_COUNT)
     event_gradient = compute_loss_gradient(sampler.draw_event_examples(event_origins))

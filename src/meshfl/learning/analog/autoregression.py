@@ -7,7 +7,7 @@ import numpy as np
 from meshfl.learning.analog.history import History, take_columns
 from meshfl.learning.analog.reductions import compute_quantiles, count_values, fill_missing
 from meshfl.learning.analog.windows import Indexes
-from meshfl.learning.arrays import Floats, sum_steps
+from meshfl.learning.arrays import Floats, pad_steps, stack_shifts, sum_steps
 
 _ORDER = 24
 # A day's weight in the profile decays by 1 / e in this many days.
@@ -23,8 +23,9 @@ class Autoregression(NamedTuple):
     # [row, lead]: the forecasts, and the standard deviation of their errors.
     forecasts: Floats
     deviations: Floats
-    # [row, lag]
+    # [row, lead]: the correlation at each lead. [row, 2]: those at the lags of a day and a week.
     correlations: Floats
+    seasonal_correlations: Floats
 
 
 def compute_baselines(history: History, quantiles: Floats) -> tuple[Floats, Floats]:
@@ -63,31 +64,29 @@ def compute_baselines(history: History, quantiles: Floats) -> tuple[Floats, Floa
     )
 
 
-def forecast_series(series: Floats, leads: Indexes, max_lag: int) -> Autoregression:
+def forecast_series(series: Floats, leads: Indexes, day_steps: int) -> Autoregression:
     """Solve the Yule-Walker equations for each lead. `series` is centered, and NaN at gaps."""
     counts, clipped = count_values(series)[:, None] + 1, fill_missing(series)
     for _ in range(2):
         limits = _CLIP_FACTOR * sum_steps(np.abs(clipped))[:, None] / counts + np.float32(1e-6)
         clipped = clipped.clip(-limits, limits)
-    size = _find_transform_size(series.shape[1] + max_lag + _ORDER)
-    spectra = np.fft.rfft(clipped / limits, size).view(np.float32) ** 2
-    covariances = np.fft.irfft(spectra[:, ::2] + spectra[:, 1::2], size)
+    values, step_count = clipped / limits, series.shape[1]
+    lag_count, lags = int(leads.max()) + _ORDER, np.arange(_ORDER)
+    shifted = stack_shifts(pad_steps(values, 0, lag_count - 1), lag_count)
+    covariances = np.vecdot(shifted, values[:, None])
+    seasonal = [
+        np.vecdot(values[:, lag:], values[:, : step_count - lag])
+        for lag in (day_steps, 7 * day_steps)
+    ]
     variances = covariances[:, :1] * (1 + _RIDGE) + np.float32(0.02)
     correlations = np.divide(covariances, variances)
     correlations[:, 0] = 1
-    lags = np.arange(_ORDER)
-    inverses = np.linalg.inv(correlations[:, np.abs(lags[:, None] - lags)])
     targets = take_columns(correlations, leads[..., None] + lags)
-    weights = targets @ np.ascontiguousarray(inverses)
+    weights = np.linalg.solve(correlations[:, np.abs(lags[:, None] - lags)], targets.mT).mT.copy()
     unexplained = np.maximum(1 - np.vecdot(weights, targets), 0)
     return Autoregression(
         np.vecdot(weights, clipped[:, None, : -_ORDER - 1 : -1].copy()),
         limits * np.sqrt(unexplained * variances / counts),
-        correlations,
+        targets[..., 0],
+        np.stack(seasonal, 1) / variances,
     )
-
-
-def _find_transform_size(minimum: int) -> int:
-    """Return a size of at least `minimum` with only small prime factors."""
-    unit = 1 << (minimum.bit_length() - 4)
-    return next(k * unit for k in (8, 9, 10, 12, 14, 15, 16) if k * unit >= minimum)

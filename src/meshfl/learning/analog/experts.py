@@ -59,8 +59,8 @@ def fit_regressions(history: History, leads: Indexes) -> Regressions:
     anomalies = past - baseline[:, : past.shape[1]]
     week = slice(past.shape[1] - 7 * day_steps, past.shape[1])
     level = _compute_recent_median(history, 3 * history.spans[-1])
-    anomaly_model = forecast_series(anomalies, leads, 7 * day_steps)
-    level_model = forecast_series(past[:, past.shape[1] // 2 :] - level, leads, 3 * day_steps)
+    anomaly_model = forecast_series(anomalies, leads, day_steps)
+    level_model = forecast_series(past[:, past.shape[1] // 2 :] - level, leads, day_steps)
     return Regressions(
         quantiles,
         anomalies,

@@ -23,7 +23,7 @@ from meshfl.readings.series import SeriesBatch
 
 MODEL_ORIGIN_COUNT = MODEL_SCORED_STEPS + MODEL_SCORED_LEAD + 1
 # Larger chunks would exceed the processor's cache, and raise the peak memory of a node.
-_MAX_CHUNK_ROWS, _MAX_CHUNK_LEADS, _BLOCK_LEADS = 24, 800, 32
+_MAX_CHUNK_ROWS, _MAX_CHUNK_LEADS, _BLOCK_LEADS = 48, 800, 32
 _MAX_CLOCK_CHANGE_SECONDS = 7200
 
 

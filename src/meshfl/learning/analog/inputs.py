@@ -107,7 +107,7 @@ def _assemble_inputs(
     lead_features = [
         *describe_calendar(history.windows, leads),
         *describe_newest_loads(history, regressions.quantiles),
-        *describe_experts(history, leads, regressions, same_days),
+        *describe_experts(history, regressions, same_days),
         *split_columns(analogs.best_errors),
         *model_features,
     ]

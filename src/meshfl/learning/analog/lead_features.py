@@ -54,10 +54,10 @@ def describe_newest_loads(history: History, quantiles: Floats) -> list[ArrayLike
 
 
 def describe_experts(
-    history: History, leads: Indexes, regressions: Regressions, same_days: SameDays
+    history: History, regressions: Regressions, same_days: SameDays
 ) -> list[ArrayLike]:
     """Describe how regular the load is, and how far it has lately been from its baseline."""
-    day_steps, period = history.windows.day_steps, history.spans[-1]
+    period = history.spans[-1]
     spans = *history.spans[3:], 3 * period, 8 * period
     anomalies = regressions.anomalies[:, -spans[-1] :]
     anomaly_model, level_model = regressions.anomaly_model, regressions.level_model
@@ -70,8 +70,8 @@ def describe_experts(
         *split_columns(history.encode_magnitude(average_spans(np.abs(anomalies), spans))),
         history.encode_magnitude(anomaly_model.deviations),
         history.encode_magnitude(level_model.deviations),
-        2 * take_columns(anomaly_model.correlations, leads),
-        2 * take_columns(level_model.correlations, leads),
-        *(3 * anomaly_model.correlations[:, day_count * day_steps, None] for day_count in (1, 7)),
-        2 * level_model.correlations[:, day_steps, None],
+        2 * anomaly_model.correlations,
+        2 * level_model.correlations,
+        *split_columns(3 * anomaly_model.seasonal_correlations),
+        2 * level_model.seasonal_correlations[:, :1],
     ]

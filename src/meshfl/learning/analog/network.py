@@ -41,6 +41,8 @@ class Stabilizers(NamedTuple):
     # Adds this multiple of the mean of -log(gate) to the loss. Without it, the first faulty
     # readings close most gates, and an expert behind a closed gate never learns.
     gate_penalty: float = 0.0
+    # Multiplies the gradient of a mean that is too low.
+    underestimate_factor: float = 1.0
 
 
 class _Heads(NamedTuple):
