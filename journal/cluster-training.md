@@ -31,7 +31,7 @@ A well pretrained network leaves little to gain. From a network with only 1,000 
 and 1.0% with the output layer. All sums of households share one month's weather, so they overfit it, and the cold spell after it costs them 0.5%.
 
 A version holds only the adapter, and names the digest of the shipped files in its tensor's name. Storing the whole network in each version would have cost a witness 350 MB a year (computed). A release
-that ships other parameters must therefore keep these, and give the new ones another model name.
+that ships other parameters [resets the adapter](private-model.md#versions-of-another-network).
 
 ## What each change gains
 
@@ -68,3 +68,9 @@ Sign-flipped steps add up, and validation against the best version stops them wi
 - Whitening the adapter with the dense Fisher matrix, or its top 32 directions, gained nothing over the Kronecker scales, and diverged at higher rates.
 - One step made a young sensor with a flat load 9% worse. Shifting the expert's clock in the injected events, so that the network would keep distrusting it, changed nothing. The
   cause was noise, which shorter steps with few contributors and better pretraining removed.
+
+## Radio bytes
+
+`analog` seemed to cost 10.2 kB a round where `linear` cost 7.0, but those were two benchmarks. On one (`benchmarks/radio.py --devices 1000 --intervals 20`, simulated) they cost 7.3 and 7.2 kB.
+The bytes were in the output layer's statistics, 290 of an update's 338 values, which one new reading in 2,688 hardly changes. `analog` now sends them in rounds 1 to 5 and then in every fourth.
+On `benchmarks.radio_field` with 1,000 devices and restarts, that lowered the mean from 9.5 to 7.5 kB: updates fell from 2,174 to 908 bytes, and pushed models from 654 to 457.

@@ -63,3 +63,8 @@ horizon 4 grew by another 0.5 MB until round 2,000, and no further until round 3
 
 Of the rest, 41 MB are clean pages of shared libraries, 9.5 MB of them in `cryptography`. Unmapping those after the start
 would lower the resident size without freeing anything that the kernel cannot already reclaim, so it was not built.
+
+## A generated fleet's tables
+
+At horizon 192 with holidays, tracemalloc found 22 MB in imported code and 1.3 MB in the generator's weather and noise tables, which a node of one generated device used once.
+Freeing them lowered the peak after 18 rounds from 101.2 to 99.1 MB. A node that reads files never had them. Compiled bytecode changed nothing, and `holidays` takes 2.6 MB.

@@ -48,4 +48,5 @@ def _select_faults(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -
     if is_recurring[is_high].mean() >= _MIN_RECURRING_SHARE:
         return np.zeros_like(is_high)
     # What has not ended may be a step.
-    return is_high & (np.arange(len(series)) < np.flatnonzero(np.isfinite(series) & ~is_high)[-1])
+    last_step = int(np.flatnonzero(np.isfinite(series) & ~is_high)[-1])
+    return is_high & (np.arange(len(series)) < last_step)
