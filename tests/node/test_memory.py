@@ -7,10 +7,12 @@ import weakref
 
 import pytest
 
+from meshfl.learning.calendar import clear_calendar_caches
 from meshfl.protocol.records import open_model
 from meshfl.readings.buffer import load_buffer
 from meshfl.synthetic.generator import generate_fleet
 from tests.learning.support import (
+    START_SECONDS,
     create_buffer,
     create_workload,
     generate_loads,
@@ -53,6 +55,22 @@ def test_a_generated_fleet_keeps_no_tables_for_one_device(tmp_path):
     try:
         buffer.load_histories([0])
         assert tracemalloc.get_traced_memory()[0] < 300_000
+    finally:
+        tracemalloc.stop()
+
+
+def test_clearing_the_caches_frees_the_calendars_of_past_origins():
+    loads = generate_loads(1, days=28)
+    workload = create_workload(create_buffer(loads))
+    model, end_step = train_model(workload, [0], 3), START_SECONDS // 900 + loads.shape[1]
+    workload.compute_forecasts([0], model)
+    tracemalloc.start()
+    try:
+        for age in range(1, 9):
+            workload.replay_forecast(0, end_step - age, model)
+        cached_bytes = tracemalloc.get_traced_memory()[0]
+        clear_calendar_caches()
+        assert tracemalloc.get_traced_memory()[0] < cached_bytes / 3
     finally:
         tracemalloc.stop()
 

@@ -12,14 +12,13 @@ without the day before its target.
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats, interpolate_slots, stack_shifts, sum_steps
 from meshfl.learning.autoregression import ORDER
-from meshfl.learning.calendar import CACHED_CALENDAR_COUNT, DAY_TYPE_COUNT, Calendar
+from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar, cache_by_calendar
 from meshfl.learning.regression import solve_nonnegative
 from meshfl.learning.segment import Layout, Segment
 from meshfl.learning.window import LoadSeries, LoadWindow, draw_private_noise
@@ -163,7 +162,7 @@ def solve_blend(gram: Floats, products: Floats) -> Floats:
     return np.asarray(np.minimum(blend, 1))
 
 
-@lru_cache(maxsize=CACHED_CALENDAR_COUNT)
+@cache_by_calendar
 def _build_part_kernels(
     layout: Layout, is_training: bool, min_age_days: int
 ) -> tuple[NDArray[np.intp], Floats]:

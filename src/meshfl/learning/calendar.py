@@ -1,7 +1,9 @@
 """Positions of forecast steps in the local day and week."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
+from typing import ParamSpec, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +20,10 @@ DAY_TYPE_COUNT = 2
 # A calendar takes 0.25 MB with the layouts and kernels derived from it. A node needs one for each
 # step at which some of its devices' readings end, and one for the fits in progress.
 CACHED_CALENDAR_COUNT = 12
+
+_Arguments = ParamSpec("_Arguments")
+_Result = TypeVar("_Result")
+_cache_clearers: list[Callable[[], None]] = []
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,7 +71,19 @@ def count_slots(step_seconds: int) -> int:
     return -(-DAY_SECONDS // step_seconds)
 
 
-@lru_cache(maxsize=CACHED_CALENDAR_COUNT)
+def cache_by_calendar(function: Callable[_Arguments, _Result]) -> Callable[_Arguments, _Result]:
+    """Cache a calendar, or what is derived from one, until clear_calendar_caches."""
+    cached_function = lru_cache(maxsize=CACHED_CALENDAR_COUNT)(function)
+    _cache_clearers.append(cached_function.cache_clear)
+    return cast(Callable[_Arguments, _Result], cached_function)
+
+
+def clear_calendar_caches() -> None:
+    for clear_cache in _cache_clearers:
+        clear_cache()
+
+
+@cache_by_calendar
 def build_calendar(
     first_step: int, step_count: int, step_seconds: int, time_zone: str, holidays: str = ""
 ) -> Calendar:

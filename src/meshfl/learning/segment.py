@@ -5,14 +5,13 @@ and use one part a round, starting from a secret one (journal/training-kernel.md
 """
 
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.autoregression import ORDER
-from meshfl.learning.calendar import CACHED_CALENDAR_COUNT, Calendar
+from meshfl.learning.calendar import Calendar, cache_by_calendar
 from meshfl.learning.window import (
     SECRET_WEIGHT_RANGE,
     LoadSeries,
@@ -113,7 +112,7 @@ def _copy_ranges(series: Floats, starts: Indexes, length: int) -> Floats:
     return ranges[np.arange(len(series)), ..., starts, :]
 
 
-@lru_cache(maxsize=CACHED_CALENDAR_COUNT)
+@cache_by_calendar
 def _build_layout(calendar: Calendar, horizon: int, part_count: int) -> Layout:
     window_steps = len(calendar.cells) - horizon
     bounds = np.arange(part_count + 1) * window_steps // part_count
@@ -122,7 +121,7 @@ def _build_layout(calendar: Calendar, horizon: int, part_count: int) -> Layout:
     return _locate_parts(calendar, horizon, starts, step_count, bounds)
 
 
-@lru_cache(maxsize=CACHED_CALENDAR_COUNT)
+@cache_by_calendar
 def _build_tail_layout(calendar: Calendar, horizon: int, step_count: int) -> Layout:
     bounds = len(calendar.cells) - horizon - np.array([step_count, 0])
     return _locate_parts(calendar, horizon, bounds[:1], step_count, bounds)

@@ -7,8 +7,10 @@ from functools import partial
 
 from meshfl.errors import CorruptStoreError, MeshflError
 from meshfl.host.host import Host
+from meshfl.learning.calendar import clear_calendar_caches
 from meshfl.learning.live_accuracy import score_forecasts, select_readings
 from meshfl.node.forecasting import Forecasting
+from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT
 from meshfl.protocol.accuracy import Score
 from meshfl.protocol.settings import FleetSettings
 
@@ -70,5 +72,8 @@ class AccuracyMonitor:
                 result: Score | None = stop.value
                 return result
             finally:
+                if len(host.specs) <= MAX_TRIMMED_DEVICE_COUNT:
+                    # The calendars of all origins would take 1.5 MB.
+                    clear_calendar_caches()
                 await asyncio.sleep((time.thread_time() - start_time) * (1 / MAX_TIME_SHARE - 1))
         return None

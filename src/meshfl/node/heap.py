@@ -6,6 +6,8 @@ import sqlite3
 import time
 from contextlib import closing
 
+from meshfl.learning.calendar import clear_calendar_caches
+
 # Up to this size, the 5 MB of temporary arrays of a fit exceed the state of all devices. A larger
 # node reuses them so often that it would only pay the page faults.
 MAX_TRIMMED_DEVICE_COUNT = 100
@@ -34,4 +36,6 @@ async def trim_heap_after_work() -> None:
         cpu_deadline = time.process_time() + TRIM_CPU_SECONDS
         await asyncio.sleep(TRIM_POLL_SECONDS)
         if time.process_time() >= cpu_deadline:
+            # Each new reading brings a new calendar, and a small node reuses no old one.
+            clear_calendar_caches()
             trim_heap()
