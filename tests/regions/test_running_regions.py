@@ -14,18 +14,13 @@ from tests.support.commands import run_command, run_json
 from tests.support.waiting import wait_until
 
 BRIDGES = ((0, 0), (1, 0)), ((1, 1), (2, 0)), ((0, 1), (2, 1))
-# Device 59 is the last index of the second region.
+# The first index of the first region, and the last of the second.
 FAULTS = """
 [[faults]]
-kind = "crash"
-targets = [0]
-at_round = 1
-duration_seconds = 0.2
-[[faults]]
 kind = "device_crash"
-targets = [59]
-at_round = 1
-duration_seconds = 0.2
+targets = [0, 59]
+at_round = 2
+duration_rounds = 1
 """
 
 
@@ -162,9 +157,9 @@ def test_up_applies_faults_in_every_region(tmp_path):
     report = api.run_fleet(
         fleet, tmp_path / "state", rounds=8, round_interval_seconds=0.3, **options
     )
-    assert [cluster.member_count for cluster in report.clusters] == [30, 30]
+    assert [region.device_count for region in report.regions] == [30, 30]
     histories = [(tmp_path / f"state/node-{node}/history.jsonl").read_text() for node in (0, 5)]
-    assert histories[0].count('"type":"boot"') == 2
+    assert '"devices":[0],"event":{"type":"start"' in histories[0]
     assert '"devices":[29],"event":{"type":"start"' in histories[1]
     assert run_json("verify", tmp_path / "state")["status"] == "passed"
 

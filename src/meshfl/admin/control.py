@@ -107,7 +107,7 @@ def set_frozen(
         return SetFrozen(is_frozen, cluster_id)
 
     if cluster_id is not None:
-        arguments["region"] = _find_cluster_region(state_directory, cluster_id, arguments)
+        arguments = _select_cluster_region(state_directory, cluster_id, arguments)
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
     # A resumed cluster may end in the same epoch.
     if fleet and is_frozen and cluster_id is not None:
@@ -130,7 +130,7 @@ def roll_back_cluster(
             raise InputError(f"{cluster_id} has no version {version}; its newest is {newest}")
         return Rollback(cluster_id, version)
 
-    arguments["region"] = _find_cluster_region(state_directory, cluster_id, arguments)
+    arguments = _select_cluster_region(state_directory, cluster_id, arguments)
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
     rollback = _find_cluster(fleet, cluster_id).rollback if fleet else None
     if rollback and rollback.state == "failed" and rollback.version == version:
@@ -216,15 +216,15 @@ def start_fleet(
     return _issue_directive(Path(state_directory), build_directive, names=region_ids, **arguments)
 
 
-def _find_cluster_region(
+def _select_cluster_region(
     state_directory: Path | str, cluster_id: str, arguments: ControlArguments
-) -> str | None:
+) -> ControlArguments:
     from meshfl.admin.registry import select_regions
 
     names = select_regions(Path(state_directory), arguments.get("region"))
     if (name := find_cluster_region(cluster_id, names)) is None:
         raise InputError(f"no region has a cluster {cluster_id!r}; `meshfl status` lists them")
-    return name or None
+    return {**arguments, "region": name} if name else arguments
 
 
 def _build_policy(registry: "Registry", fleet: FleetInfo) -> Policy:
