@@ -20,6 +20,7 @@ from tests.learning.support import (
     train_model,
     train_network,
 )
+from tests.learning.test_guard import create_false_cluster
 
 
 def test_a_model_is_shared_exactly_while_it_is_referenced():
@@ -73,6 +74,12 @@ def test_clearing_the_caches_frees_the_calendars_of_past_origins():
         assert tracemalloc.get_traced_memory()[0] < cached_bytes / 3
     finally:
         tracemalloc.stop()
+
+
+def test_a_guarded_forecast_allocates_under_4_megabytes():
+    workload, model = create_false_cluster(generate_loads(1, days=28), horizon=192)
+    assert measure_peak_bytes(workload.compute_forecast, 0, model) < 4e6
+    assert workload.compute_forecast(0, model).source == "local"
 
 
 def test_scoring_two_days_ahead_allocates_one_array_of_all_leads():

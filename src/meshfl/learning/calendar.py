@@ -38,14 +38,21 @@ class Calendar:
     cells: NDArray[np.int64]
     # `cells`, as a slice if they are consecutive.
     cell_index: slice | NDArray[np.int64]
-    # Cosine and sine of the time of day with periods of 24 and of 12 hours, [4, step].
-    harmonics: NDArray[np.float32]
     # Indexes of the grid's days that are public holidays.
     holidays: list[int]
     # Weekday of each day of the grid, with Monday as 0. A public holiday is the weekend's last day.
     weekdays: NDArray[np.int64]
     # 0 for each working day of the grid, and 1 for each other day.
     day_types: NDArray[np.intp]
+
+    @property
+    def harmonics(self) -> NDArray[np.float32]:
+        """Cosine and sine of the time of day with periods of 24 and of 12 hours, [4, step].
+
+        Keeping them would triple the size of each cached calendar, and few callers need them.
+        """
+        angles = (self.cells % self.slot_count * (2 * np.pi / self.slot_count)).astype(np.float32)
+        return np.array([f(k * angles) for k in (1, 2) for f in (np.cos, np.sin)], np.float32)
 
     @cached_property
     def step_day_types(self) -> NDArray[np.int8]:
@@ -93,7 +100,6 @@ def build_calendar(
     first_day = int(cells.min()) // slot_count
     cells -= first_day * slot_count
     is_consecutive = bool((np.diff(cells) == 1).all())
-    angles = (cells % slot_count * (2 * np.pi / slot_count)).astype(np.float32)
     # The grid includes the cell after the last step.
     day_count = (int(cells.max()) + 1) // slot_count + 1
     weekdays = (first_day + _EPOCH_WEEKDAY + np.arange(day_count)) % 7
@@ -105,7 +111,6 @@ def build_calendar(
         first_weekday=int(weekdays[0]),
         cells=cells,
         cell_index=slice(int(cells[0]), int(cells[-1]) + 1) if is_consecutive else cells,
-        harmonics=np.array([f(k * angles) for k in (1, 2) for f in (np.cos, np.sin)], np.float32),
         holidays=regional.holidays if regional else [],
         weekdays=np.array(regional.weekdays) if regional else weekdays,
         day_types=np.array(regional.is_rest_day if regional else weekdays >= _SATURDAY, np.intp),

@@ -28,6 +28,8 @@ _LEAD_COUNT = 4
 _MIN_DISAGREEMENT = 0.2
 # The replayed origins are spread over this many days, or are the newest ones at coarse steps.
 REPLAY_COUNT, _REPLAY_DAYS = 24, 2
+# An origin needs 0.3 MB of temporary arrays, so more would raise a one-device node's peak memory.
+_CHUNK_SIZE = 6
 # The cluster's loss is clearly higher if it exceeds both this ratio and these standard errors.
 _MIN_LOSS_RATIO, _MIN_STANDARD_ERRORS = 1.1, 1.5
 # Losses and their differences are clipped to this multiple of the upper quartile of the losses.
@@ -69,15 +71,17 @@ def is_cluster_worse(
     candidates = np.flatnonzero(np.isfinite(readings[:-1]))[-max(span, REPLAY_COUNT) :]
     origins = candidates[np.linspace(0, len(candidates) - 1, REPLAY_COUNT).astype(np.intp)]
     forecasts = predict_model(history, len(readings) - origins[0] + MODEL_ORIGIN_COUNT - 1)[0]
-    columns = (origins - origins[0])[:, None] + np.arange(MODEL_ORIGIN_COUNT)
-    model_forecasts = forecasts[:, columns].swapaxes(0, 1)
-    copies = replace(history, values=np.broadcast_to(readings, (REPLAY_COUNT, len(readings))))
-    leads = select_compared_leads(horizon)
-    loads = yield from stage_loads(
-        parameters, copies, horizon, model_forecasts, origins, leads, np.arange(len(leads))
-    )
+    leads, parts = select_compared_leads(horizon), []
+    copies = replace(history, values=np.broadcast_to(readings, (_CHUNK_SIZE, len(readings))))
+    for chunk in origins.reshape(-1, _CHUNK_SIZE):
+        columns = (chunk - origins[0])[:, None] + np.arange(MODEL_ORIGIN_COUNT)
+        model_forecasts = forecasts[:, columns].swapaxes(0, 1)
+        stages = stage_loads(
+            parameters, copies, horizon, model_forecasts, chunk, leads, np.arange(len(leads))
+        )
+        parts.append((yield from stages))
     targets = np.pad(readings, (0, horizon), constant_values=np.nan)[origins[:, None] + 1 + leads]
-    errors = targets[..., None] - np.moveaxis(np.array(loads), 1, -1)
+    errors = targets[..., None] - np.moveaxis(np.concatenate(parts, 2), 1, -1)
     with np.errstate(invalid="ignore"):
         losses = compute_mean(compute_pinball_losses(errors))
     return _is_clearly_higher(losses[:, np.isfinite(losses).all(0)])
