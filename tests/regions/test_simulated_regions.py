@@ -58,3 +58,11 @@ def test_simulate_trains_all_islands(tmp_path, link_profile):
     assert (report.device_count, report.never_served_count) == (21, 1)
     assert report.error.served < report.error.persistence
     assert verify_histories([history_path]).passed
+
+
+@pytest.mark.parametrize(("bridges", "expected"), [([((0, 0), (1, 0))], 1.0), ([], 0.0)])
+def test_the_adjusted_rand_index_scores_the_group_identifiers(tmp_path, bridges, expected):
+    fleet, _ = write_towns(tmp_path / "fleet", [8, 8], bridges, lambda town, _: "ab"[town])
+    report = api.simulate_fleet(fleet, rounds=6)
+    assert len({cluster.group_id for cluster in report.clusters}) == 2 - len(bridges)
+    assert report.adjusted_rand_index == expected

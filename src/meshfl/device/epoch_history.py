@@ -3,6 +3,7 @@
 import numpy as np
 from pyroaring import AbstractBitMap, BitMap
 
+from meshfl.groups.catalog import list_group_ids
 from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.table_updates import select_labeled
 from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose, Save
@@ -21,6 +22,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
     pending_ids = {item.cluster_id for item in policy.rollbacks if item.state == "pending"}
     frozen = (entry for entry in record.clusters if get_lock(entry, policy) is Lock.FROZEN)
     frozen_ids = pending_ids.union(entry.head.cluster_id for entry in frozen)
+    group_ids = list_group_ids(epoch.partition, record.catalog)
     heads = tuple(
         HeadSummary(
             entry.head.cluster_id,
@@ -33,8 +35,9 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
             _list_ranges(decode_indexes(entry.joiners)) if entry.joiners else (),
             entry.max_member_count,
             entry.learners,
+            group_id,
         )
-        for entry in record.clusters
+        for entry, group_id in zip(record.clusters, group_ids, strict=True)
     )
     settings = policy.override_settings(settings)
     setting_names = sorted({*MODEL_SETTINGS, *policy.select_known_settings()})

@@ -97,6 +97,8 @@ class HeadSummary(Struct, frozen=True):
     max_member_count: int = 0
     # From encode_indexes. They commit the record in the cluster, but no count includes them.
     learners: bytes = b""
+    # See `list_group_ids`. Empty in the histories of releases up to 0.4.0.
+    group_id: str = ""
 
     @property
     def learner_count(self) -> int:

@@ -13,6 +13,8 @@ class ClusterResult(Struct, frozen=True):
     member_count: int
     version: int
     round: int
+    # Empty in the reports of releases up to 0.4.0.
+    group_id: str = ""
 
 
 class RoundResult(Struct, frozen=True):

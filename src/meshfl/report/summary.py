@@ -1,7 +1,6 @@
 """The report of a run, from either driver."""
 
-import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from operator import itemgetter
 from pathlib import Path
@@ -103,6 +102,7 @@ def build_summary(observer: Observer, fleet: Fleet, settings: FleetSettings) -> 
         "clusters": [
             {
                 "cluster_id": head.cluster_id,
+                "group_id": head.group_id or head.cluster_id,
                 "member_count": head.member_count + head.learner_count,
                 "version": head.version,
                 "round": head.round,
@@ -205,17 +205,12 @@ def evaluate_run(
 
 
 def score_clusters(observer: Observer, fleet: Fleet) -> float | None:
-    """Return the adjusted Rand index over the labeled devices that served a model, if any.
-
-    With several regions, it is the mean of their indexes, weighted by those devices.
-    """
-    tables: dict[str, Counter[tuple[str, str]]] = defaultdict(Counter)
-    has_regions = isinstance(observer, RegionalObserver)
+    """Return the adjusted Rand index of `group_id`, over the labeled devices that served."""
+    group_ids = {head.cluster_id: head.group_id for head in observer.heads}
+    table: Counter[tuple[str, str]] = Counter()
     for (label, cluster_id), count in count_label_pairs(observer, fleet).items():
-        tables[cluster_id.partition("-")[0] if has_regions else ""][label, cluster_id] = count
-    total_count = sum(table.total() for table in tables.values())
-    scores = (score_contingency_table(t) * (t.total() / total_count) for t in tables.values())
-    return min(math.fsum(scores), 1.0) if tables else None
+        table[label, group_ids.get(cluster_id) or cluster_id] += count
+    return score_contingency_table(table) if table else None
 
 
 def compute_percentiles(values: Sequence[float]) -> dict[str, float | None]:
