@@ -87,6 +87,18 @@ device sent in an interval. The runs of 4,000 devices predate the exchange betwe
 Regions have the shortest rounds in all three, but the least loaded busiest device in only one: each region's root still receives a sum per group from each child, and there are more
 roots to be the worst. So the modes stay. In both of them, 2 of the 12,000 devices were 4 rounds behind at one sample.
 
+## Imperfect radio
+
+Two regions of 12,500 under churn, simulated with one seed at 8fc6bac7, before devices measured their links:
+`python -m benchmarks.radio_field --meshes regional --devices 25000 --region-size 12500 --conditions churn+surveyed churn --intervals 2 --seeds 1`.
+
+| Links | Time to model | Round: median, longest | Mean per interval |
+|---|---|---|---|
+| Surveyed | 151 s | 64, 73 s | 9.7 kB |
+| Not surveyed | 485 s | 153, 166 s | 20.5 kB |
+
+The targets were 180 s and 400 s to a model, and 90 s for a round. So regions alone met them only with a survey.
+
 ## Large fleets
 
 | Command, on 4 busy cores | Before | After |
