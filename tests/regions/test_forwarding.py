@@ -9,7 +9,9 @@ from meshfl.client.openapi import OPERATIONS, build_content
 from meshfl.client.routes import RouteFinder, wait_for_lookup
 from meshfl.errors import MeshflError
 from meshfl.inspection.wire.messages import MAX_FORWARDED_BYTES
-from tests.support.commands import run_json
+from meshfl.node.addresses import allocate_ports
+from meshfl.node.options import ExitCode
+from tests.support.commands import run_command, run_json
 from tests.support.waiting import wait_until
 
 
@@ -88,3 +90,31 @@ def test_one_gateway_operates_a_ring_of_regions_while_one_is_killed(create_towns
     fleet.start_node(1)
     wait_until(lambda: list_health_counts() == [4, 4, 3, 4])
     fleet.check_histories()
+
+
+@pytest.mark.parametrize("is_deferred", [False, True])
+def test_a_far_region_learns_of_a_change_that_cuts_its_route(create_towns, is_deferred):
+    fleet = create_towns([3] * 3, 3, [((0, 0), (1, 0)), ((1, 1), (2, 0))])
+    command = "device", "replace", fleet.towns[2][0], "--whole-node"
+    fleet.start_all()
+    url = "--url", fleet.get_entry(0).api_url
+    wait_until(fleet.get_client(0).enter_region("b").enter_region("c").get_fleet)
+    if is_deferred:
+        fleet.run_command(*command, "--url", f"http://127.0.0.1:{allocate_ports(1)[0]}")
+        run_command("device", "publish", "--state", fleet.state, *url)
+    else:
+        fleet.run_command(*command, *url)
+    assert fleet.wait_for_exit(2) == ExitCode.REVOKED
+
+
+def test_a_change_takes_another_route_if_its_own_fails(create_towns):
+    bridges = [((town, 0), ((town + 1) % 3, 1)) for town in range(3)]
+    fleet = create_towns([3] * 3, 3, bridges)
+    fleet.start_all()
+    url = fleet.get_entry(0).api_url
+    for route in ("b", "c"):
+        wait_until(fleet.get_client(0).enter_region(route).get_fleet)
+    ends = fleet.towns[0][0], fleet.towns[1][1]
+    output = fleet.run_command("link", "remove", *ends, "--url", url)
+    assert "region 'b': Published" in output
+    assert [fleet.get_client(node).get_changes().change_count for node in range(3)] == [1, 1, 0]

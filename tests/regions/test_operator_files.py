@@ -66,8 +66,20 @@ def test_linking_two_regions_creates_a_border(create_towns):
     assert (list_borders(fleet, "a"), list_borders(fleet, "b")) == ([ends], [ends[::-1]])
     with pytest.raises(InputError, match="already linked"):
         fleet.run_command("link", "add", *ends)
-    fleet.run_command("link", "remove", *ends[::-1])
+    fleet.run_command("link", "remove", *ends[::-1], "--force")
     assert list_borders(fleet, "a") == list_borders(fleet, "b") == []
+
+
+def test_only_force_removes_the_last_route_between_regions(create_towns):
+    bridges = [((town, 0), ((town + 1) % 3, 1)) for town in range(3)]
+    fleet = create_towns([4] * 3, 12, bridges)
+    first, second, third = fleet.towns
+    fleet.run_command("link", "remove", first[0], second[1])
+    files = read_operator_files(fleet)
+    for arguments in (("link", "remove", second[0], third[1]), ("device", "revoke", second[0])):
+        with pytest.raises(InputError, match="no route between the region 'b' and the region 'c'"):
+            fleet.run_command(*arguments)
+        assert read_operator_files(fleet) == files
 
 
 def test_the_adjacent_region_learns_of_a_replacement_and_a_revocation(create_towns):
@@ -78,7 +90,7 @@ def test_the_adjacent_region_learns_of_a_replacement_and_a_revocation(create_tow
     is_revoked = read_registry(fleet.state, "b").build_change_log().is_key_revoked
     assert [is_revoked("node-0", serial) for serial in serials] == [True, False]
     assert len(read_provisioning(fleet.get_entry(0).config).border_links) == 1
-    fleet.run_command("device", "revoke", fleet.towns[0][0])
+    fleet.run_command("device", "revoke", fleet.towns[0][0], "--force")
     assert read_registry(fleet.state, "b").build_change_log().is_key_revoked("node-0", serials[1])
     assert list_borders(fleet, "b") == []
 

@@ -1,6 +1,6 @@
 """The operator's changes to border links. Both regions of a link sign their own end of it."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Container, Iterable
 from typing import NamedTuple
 
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from meshfl.admin.life_cycle import FleetIndex, issue_change
 from meshfl.admin.regional_changes import RegionalChanges
 from meshfl.admin.registry import NodeRecord, OperatorState, Registry
+from meshfl.client.regions import describe_regions
 from meshfl.errors import InputError
 from meshfl.node.changes import BorderChange
 from meshfl.protocol.borders import BorderLink
@@ -59,12 +60,16 @@ def change_border_links(
 
 def announce_revocations(
     changes: RegionalChanges, state: OperatorState, indexes: Container[int]
-) -> None:
-    """Make the adjacent regions drop their links to revoked devices, and refuse emptied nodes."""
+) -> list[str]:
+    """Make the adjacent regions drop their links to revoked devices, and refuse emptied nodes.
+
+    Return the names of those regions.
+    """
     if not state.registry.region.name:
-        return
+        return []
     hosts, serial = state.registry.map_device_hosts(), state.registry.last_serial
-    for name, links in _group_by_region(list_border_links(state.registry, indexes)).items():
+    groups = _group_by_region(list_border_links(state.registry, indexes))
+    for name, links in groups.items():
         entries = [hosts[link.device].entry for link in links]
         removed = [
             BorderLink(link.neighbor, state.registry.region.name, link.device, entry.name)
@@ -72,6 +77,24 @@ def announce_revocations(
         ]
         serials = {entry.name: serial for entry in entries if not entry.device_count}
         _issue_border_change(changes.open_region(name), BorderChange(0, [], removed, {}, serials))
+    return list(groups)
+
+
+def check_region_routes(changes: RegionalChanges, start: str, targets: Iterable[str]) -> None:
+    """Raise InputError unless border links still lead from the region `start` to `targets`."""
+    reached, pending, missing = {start}, deque([start]), set(targets)
+    while pending and not missing <= reached:
+        registry = changes.get_registry(pending.popleft())
+        devices = {index for index, key in enumerate(registry.device_ids) if key}
+        adjacent_regions = {link.region for link in list_border_links(registry, devices)}
+        pending.extend(adjacent_regions - reached)
+        reached |= adjacent_regions
+    if names := sorted(missing - reached):
+        raise InputError(
+            f"this would leave no route between the region {start!r} and the "
+            f"{describe_regions(names)}, so nothing was changed; each side would need its own "
+            "gateway; add a route with `meshfl link add`, or pass --force to ignore this warning"
+        )
 
 
 def announce_replacement(

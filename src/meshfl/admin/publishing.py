@@ -59,6 +59,11 @@ class FleetChange:
     # The nodes that were revoked because their enrollments could not be found.
     missing_nodes: list[str] = field(default_factory=list)
 
+    @property
+    def route_length(self) -> int:
+        """The number of borders between the operator and the region's gateways."""
+        return max((len(gateway.client.route) for gateway in self.gateways), default=0)
+
 
 def begin_change(state: OperatorState, urls: Sequence[str] = ()) -> FleetChange:
     """Catch up. The caller then issues and saves changes."""
@@ -68,8 +73,8 @@ def begin_change(state: OperatorState, urls: Sequence[str] = ()) -> FleetChange:
     return FleetChange(state, gateways, [], saved_registry, {e.config for e in state.entries})
 
 
-def finish_change(change: FleetChange) -> None:
-    """Publish the changes, or else undo them."""
+def finish_change(change: FleetChange, urls: Sequence[str] = ()) -> None:
+    """Publish the changes, or else undo them. If a route across borders fails, search another."""
     try:
         change.published_urls = _send_changes(change.state, change.gateways)
     except ChangeConflictError:
@@ -78,6 +83,11 @@ def finish_change(change: FleetChange) -> None:
             "another copy of the state directory has just issued a change, so this one was "
             "undone; repeat the command"
         ) from None
+    if change.route_length and not change.published_urls:
+        gateways = _select_generation(change.state, find_gateways(change.state, urls))
+        # The first gateway may have stored the changes, so a conflict must not undo them.
+        change.published_urls = _send_changes(change.state, gateways)
+        change.gateways = gateways or change.gateways
 
 
 def undo_change(change: FleetChange) -> None:

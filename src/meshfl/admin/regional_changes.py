@@ -11,13 +11,16 @@ from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
 
+from meshfl.admin.discovery import connect_fleet
 from meshfl.admin.publishing import FleetChange, begin_change, finish_change, undo_change
 from meshfl.admin.registry import (
     OperatorState,
+    Registry,
     list_region_names,
     load_operator_state,
     lock_operator_directory,
     read_device_ids,
+    read_registry,
     select_regions,
 )
 from meshfl.client.regions import RegionLoop
@@ -45,6 +48,24 @@ class RegionalChanges:
         states = loop.map_regions(self.open_region, is_concurrent=True)
         loop.check_errors(is_undone=True)
         return states
+
+    def publish_regions(self) -> None:
+        """Publish to the farthest regions first, since a change may cut the routes behind it."""
+        lengths = {name: change.route_length for name, change in self.changes.items()}
+        loop = RegionLoop(self.changes)
+        for length in sorted(set(lengths.values()), reverse=True):
+            group = RegionLoop(name for name in lengths if lengths[name] == length)
+            group.map_regions(
+                lambda name: finish_change(self.changes[name], self._urls), is_concurrent=True
+            )
+            loop.errors |= group.errors
+        loop.check_errors()
+
+    def get_registry(self, name: str) -> Registry:
+        """Return the region's registry, without opening the region."""
+        if name in self.changes:
+            return self.changes[name].state.registry
+        return read_registry(self.state_directory, name)
 
     def list_signed(self) -> list[FleetChange]:
         """Return the regions in which this command has issued a change."""
@@ -108,11 +129,20 @@ def open_regional_changes(
             for change in changes.changes.values():
                 undo_change(change)
             raise
-        loop = RegionLoop(changes.changes)
-        loop.map_regions(lambda name: finish_change(changes.changes[name]), is_concurrent=True)
-        loop.check_errors()
+        changes.publish_regions()
 
 
 def create_region_loop(state_directory: Path, region_name: str | None) -> RegionLoop:
     """Return the loop over one region, or by default over all."""
     return RegionLoop(select_regions(state_directory, region_name))
+
+
+def sort_farthest_first(
+    state_directory: Path, names: Sequence[str], urls: Sequence[str]
+) -> list[str]:
+    """Order the regions `names` as `RegionalChanges.publish_regions` does."""
+    if len(names) == 1 or not urls:
+        return list(names)
+    groups = connect_fleet(state_directory, urls=urls).group_by_region()
+    lengths = {name: len(node.route) for name, group in groups.items() for node in group}
+    return sorted(names, key=lambda name: -lengths.get(name, 0))

@@ -17,12 +17,13 @@ from meshfl.admin.borders import (
     announce_replacement,
     announce_revocations,
     change_border_links,
+    check_region_routes,
     list_border_links,
 )
 from meshfl.admin.life_cycle import FleetIndex, NewDevice
 from meshfl.admin.mesh_graph import build_mesh_graph
 from meshfl.admin.regional_changes import RegionalChanges
-from meshfl.admin.registry import OperatorState, read_registry
+from meshfl.admin.registry import OperatorState
 from meshfl.client.status import format_names
 from meshfl.errors import FieldError
 from meshfl.node.config import NodeEntry, is_provisioned, read_node_list
@@ -42,11 +43,7 @@ def find_reusable_identifiers(changes: RegionalChanges) -> set[str]:
     identifiers: set[str] = set()
     for name in changes.region_names:
         if None in changes.list_device_ids(name):
-            opened = changes.changes.get(name)
-            registry = (
-                opened.state.registry if opened else read_registry(changes.state_directory, name)
-            )
-            identifiers |= FleetIndex(registry).find_reusable_identifiers()
+            identifiers |= FleetIndex(changes.get_registry(name)).find_reusable_identifiers()
     return identifiers
 
 
@@ -105,7 +102,9 @@ def revoke_devices(
         entries = life_cycle.revoke_devices(state, groups[name], force=force)
         results[name] = len(revoked[name]), entries
     for name, state in states.items():
-        announce_revocations(changes, state, revoked[name])
+        adjacent_regions = announce_revocations(changes, state, revoked[name])
+        if not force:
+            check_region_routes(changes, name, adjacent_regions)
     return results
 
 
@@ -125,6 +124,8 @@ def change_link(
             entries = _move_island(states[own], island, states[other], device_ids[other])
             return LinkOutcome(((first, second)[other].region,) * 2, entries)
     change_border_links(changes, [(first, second)], is_added=is_added)
+    if not (is_added or force):
+        check_region_routes(changes, first.region, [second.region])
     return LinkOutcome((first.region, second.region), {})
 
 

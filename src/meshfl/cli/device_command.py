@@ -278,7 +278,7 @@ def run_publish(
     """
     from meshfl.admin.life_cycle import describe_revoked_keys, list_nodes_with_revoked_keys
     from meshfl.admin.publishing import synchronize_changes
-    from meshfl.admin.regional_changes import create_region_loop
+    from meshfl.admin.regional_changes import create_region_loop, sort_farthest_first
     from meshfl.client.status import format_names
 
     def publish_region(name: str) -> bool:
@@ -298,6 +298,7 @@ def run_publish(
     loop = create_region_loop(state, region)
     if kept_side and len(loop.names) > 1:
         raise InputError("a conflict concerns one region; pass --region NAME with --keep")
+    loop.names = sort_farthest_first(state, loop.names, urls or ())
     outcomes = loop.map_regions(publish_region)
     loop.check_errors()
     raise typer.Exit(0 if all(outcomes.values()) else 1)
