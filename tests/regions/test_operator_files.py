@@ -1,11 +1,12 @@
 """The operator's commands on a state directory whose nodes do not run."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from meshfl.admin.borders import list_border_links
-from meshfl.admin.registry import read_registry
+from meshfl.admin.registry import load_operator_state, read_registry
 from meshfl.errors import InputError, ProtocolError
 from meshfl.node.changes import open_change
 from meshfl.node.config import read_config, read_node_list, read_provisioning
@@ -156,3 +157,12 @@ def test_a_fleet_of_one_region_does_not_pretend_to_create_another(create_towns):
         fleet.run_command("device", "enroll", "new", "--neighbors", neighbor_id, "--region", "b")
     path.write_text(f"device_id,neighbors,region\nnew,{neighbor_id},b")
     assert "the column region is unused" in fleet.run_command("device", "enroll", "--from", path)
+
+
+def test_regions_that_save_at_the_same_time_keep_the_node_list_whole(create_towns):
+    fleet = create_towns([3] * 3, 3)
+    states = [load_operator_state(fleet.state, name) for name in "abc"]
+    files = read_operator_files(fleet)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda state: [state.save_registry() for _ in range(30)], states))
+    assert read_operator_files(fleet) == files

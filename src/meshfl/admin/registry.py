@@ -1,5 +1,6 @@
 """The operator's record of what was provisioned. No node reads it."""
 
+import threading
 import time
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
@@ -53,6 +54,8 @@ REGION_LIST_FILE = "regions.json"
 # The nodes that can be enrolled in one of several regions, and in all of them.
 NODE_BLOCK_SIZE = 1_000_000
 MAX_NODE_COUNT = 2_000_000_000
+# A command publishes its regions in threads, and they share nodes.json.
+_NODE_LIST_LOCK = threading.Lock()
 
 
 class NodeRecord(Struct, kw_only=True):
@@ -238,10 +241,11 @@ class OperatorState:
     def _write_registry(self, content: bytes, entries: list[NodeEntry]) -> None:
         write_file(self.registry_path, content, PRIVATE_FILE_MODE)
         sync_directory(self.registry_path.parent)
-        if self.registry.region.name:
-            entries = [*entries, *self.list_foreign_entries()]
-            entries.sort(key=lambda entry: files.parse_node_number(entry.name))
-        files.write_node_list(self.state_directory, entries)
+        with _NODE_LIST_LOCK:
+            if self.registry.region.name:
+                entries = [*entries, *self.list_foreign_entries()]
+                entries.sort(key=lambda entry: files.parse_node_number(entry.name))
+            files.write_node_list(self.state_directory, entries)
         sync_directory(self.state_directory)
 
 
