@@ -162,7 +162,7 @@ def test_a_fleet_of_one_region_does_not_pretend_to_create_another(create_towns):
 def test_regions_that_save_at_the_same_time_keep_the_node_list_whole(create_towns):
     fleet = create_towns([3] * 3, 3)
     states = [load_operator_state(fleet.state, name) for name in "abc"]
-    files = read_operator_files(fleet)
+    entries = read_node_list(fleet.state)
     with ThreadPoolExecutor() as executor:
         list(executor.map(lambda state: [state.save_registry() for _ in range(30)], states))
-    assert read_operator_files(fleet) == files
+    assert read_node_list(fleet.state) == entries
