@@ -17,6 +17,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio_field import run
 from benchmarks.radio_field.cases import Case
+from meshfl.mesh.link_quality import HOP_COST
 from meshfl.protocol.history import Candidate, Propose
 
 NEVER = 1 << 30
@@ -29,7 +30,8 @@ def ignore_call(*_):
 # For each rule, the attributes under meshfl that disable it.
 RULES = {
     "none": {},
-    "link-costs": {"mesh.link_quality.RETRY_COST": 0},
+    "link-costs": {"mesh.link_quality.LinkQuality.compute_cost": lambda *_: HOP_COST},
+    "parent-samples": {"mesh.tree.Tree._sample_parent": ignore_call},
     "better-parents": {"mesh.reparenting.Reparenting.improve_parent": ignore_call},
     "parent-probes": {"mesh.monitor.LinkMonitor._probe_parent": ignore_call},
     "child-probes": {"mesh.monitor.LinkMonitor._probe_silent": ignore_call},

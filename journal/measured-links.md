@@ -48,6 +48,12 @@ With 3 s for a silent uplink, first waves ran into their timeout of 52 s. The li
 link, and the beacon that withdrew it was never sent. The parent then waited for that child, and each of its retries ended the stall.
 With 1.6 s, one lost flight of a handshake cost 3 more handshakes, and 200 devices on good links opened 223 sessions.
 
+On seed 31 with 20,000 devices, the variant before the chosen one took 353, 369, 397 and 469 s on `regional`, `streets`, `bridges` and `feeders`. Release 0.4.0 took 532, 575,
+866 and 661 s. Each of the four repeated its choice wave. [Benchmarks](../docs/benchmarks.md#surveyed-links) has the result without choice waves, which misses 0.6 in 4 of 16 runs.
+
+Some trunk links with a cost of 4 to 6 hops stay in the tree, held by the plan's bonus and by the mean of the samples. Withdrawing both for a lossy
+parent gained nothing: 154 against 146 s in 4 runs of 2,000 devices.
+
 ## Where samples do harm
 
 | Case | Before | First design | Change | Then |
@@ -63,9 +69,12 @@ Sixteen full-size round trips could, for 40 kB a link (computed).
 Each state write carries the costs of the sampled links, and the device's parent and children. A stored parent is not joined directly: the parents of
 different times can form a cycle, which only a timeout of 900 s would end. Any choice among the planned uplinks is free of cycles.
 
+After a blackout of 1,000 devices on `regional` in their 50th minute, 97% served a new version after 72 s and 16 kB per device. Without the hints that took 112 s and 67 kB,
+and with hints and a survey 48 s and 12 kB. Each is one run. Three regular rounds do not reveal all flapping links, so the survey stays ahead.
+
 The tree links replace the [announcement of a restart](neighbor-contact.md) to all neighbors. A child that joined after the last write is found like that of a
 relay that stays dead. With `boot+churn+storm+cut`, 500 devices, the four meshes and seed 301, a device sent 20.7 kB per round without samples, 18.5 kB with them,
-and 18.1 kB with the announcement limited too. That last difference is within the noise, since this case's churn includes blank disks and new devices.
+and 18.1 kB with the announcement limited too. That last difference is within the noise. Blank disks and new devices still contact all neighbors.
 In `under_one_packet_each`, the restart of the root's neighbors cost it 11,295 bytes, and now under 3,000.
 
 ## Acknowledgments and probes

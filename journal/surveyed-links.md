@@ -12,7 +12,7 @@ prefers long links: over a fifth of the planned parent links flap or lose over 1
 | Prototype: links with at most 3% loss, plus the minimum spanning tree | Simulated at 20,000 devices on release 0.4.0: 164 instead of 468 s on `regional`, and 474 instead of 862 s on `feeders`. If every link loses 10%, only the spanning tree remains, which is deep and has no backups. The root was chosen without the survey |
 | The same from signal strength alone | 349 s. Flapping matters more than loss, hence the column `availability` |
 | Shortest paths by expected delay | Not built. It needs the root before the links, and a price in hops for a loss and for an outage |
-| Chosen: classes of failure probability, each joining the components that the better ones leave | [0.20 to 0.45 of the time without a survey](../docs/benchmarks.md#surveyed-links). Equal links keep the unsurveyed plan, and the root is chosen on the selected links |
+| Chosen: classes of failure probability, each joining the components that the better ones leave | 0.20 to 0.45 of the time without a survey, before devices [measured their links](measured-links.md). Equal links keep the unsurveyed plan, and the root is chosen on the selected links |
 
 The limit of 3% is the prototype's, and about what 100 probes can resolve. No other value was tried, and the seeds were run once. The classes and the choice of the
 root were not measured separately. Each pair of components gets one link, because the level search would use a device with several dead

@@ -1,4 +1,4 @@
-from dataclasses import astuple
+from dataclasses import astuple, replace
 
 import numpy as np
 import pytest
@@ -49,7 +49,8 @@ def test_a_poor_link_is_selected_only_without_a_better_path(loss, availability, 
 def test_equal_links_give_the_plan_without_a_survey(loss):
     survey = LinkSurvey(np.full(len(MESH.links), loss))
     actual = plan_placement(MESH, range(4), link_survey=survey)
-    np.testing.assert_equal(astuple(actual), astuple(plan_placement(MESH, range(4))))
+    expected = replace(plan_placement(MESH, range(4)), is_surveyed=True)
+    np.testing.assert_equal(astuple(actual), astuple(expected))
 
 
 @pytest.mark.parametrize("options", [{}, {"has_stream_links": True}, {"has_cluster_trees": True}])

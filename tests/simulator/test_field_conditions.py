@@ -45,7 +45,7 @@ OVER_BUDGET = pytest.mark.xfail(strict=True, reason="see journal/neighbor-contac
 
 @pytest.mark.parametrize(
     "case",
-    [pytest.param(case, marks=() if case.mesh == "feeders" else OVER_BUDGET) for case in CASES],
+    [pytest.param(case, marks=OVER_BUDGET if case.mesh == "streets" else ()) for case in CASES],
     ids=lambda case: case.mesh,
 )
 def test_a_device_sends_at_most_20_kilobytes_per_round(case):
