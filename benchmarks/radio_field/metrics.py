@@ -13,8 +13,8 @@ from scipy.sparse import coo_array, triu
 from scipy.sparse.csgraph import connected_components
 
 from benchmarks.radio_field.cases import INTERVAL_SECONDS
-from meshfl.admin.placement import format_node_name
 from meshfl.faults.actions import ReplaceDevice, SetCuts
+from meshfl.node.changes import format_node_name
 from meshfl.protocol import history
 from meshfl.simulator.channel import list_directed_links
 

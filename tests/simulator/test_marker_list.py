@@ -2,9 +2,9 @@
 
 import pytest
 
-from meshfl.admin.placement import format_node_name
 from meshfl.consensus.freshness import FreshnessRelay
 from meshfl.faults.actions import StartNode, StopNode
+from meshfl.node.changes import format_node_name
 from meshfl.protocol.history import Decide, Serve
 from meshfl.simulator.light_fleet import LightFleet
 from tests.support.simulated_fleet import check_promises, start_simulation

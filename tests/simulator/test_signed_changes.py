@@ -8,6 +8,7 @@ import pytest
 from meshfl.faults.actions import ReplaceDevice, SetCuts, SetDeviceRunning
 from meshfl.mesh.contact import NeighborContact
 from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.radio_changes import RadioChanges
 from tests.support.simulated_fleet import (
     check_promises,
     cut_off_nodes,
@@ -16,6 +17,7 @@ from tests.support.simulated_fleet import (
 )
 
 CONTACT_NEIGHBOR = NeighborContact._contact_neighbor
+SEND_PACKET = RadioChanges._send_packet
 FLEET = LightFleet(40, 5, group_count=1, mean_degree=8, round_interval_seconds=900)
 
 
@@ -92,7 +94,7 @@ def test_on_radio_three_devices_hold_each_body_through_replacements_and_blank_di
     check_promises(simulation)
 
 
-def test_on_radio_the_traffic_of_a_distant_device_does_not_grow_with_a_batch():
+def test_on_radio_the_signed_changes_of_a_distant_device_do_not_grow_with_a_batch():
     fleet, added_bytes = LightFleet(200, 1, mean_degree=6, round_interval_seconds=3600), []
     for count in (1, 12):
         with start_simulation(fleet, "wisun-150", change_batch_seconds=600) as simulation:
@@ -100,10 +102,13 @@ def test_on_radio_the_traffic_of_a_distant_device_does_not_grow_with_a_batch():
             for site in range(count):
                 simulation.apply_action(ReplaceDevice(2 * site))
             simulation.run_for(590)
-            previous = list(map(simulation.get_hosts()[0].get_sent_bytes, range(100, 200)))
-            simulation.run_for(100)
-            current = map(simulation.get_hosts()[0].get_sent_bytes, range(100, 200))
-            added_bytes.append((sum(current) - sum(previous)) / 100)
+            with patch.object(RadioChanges, "_send_packet", autospec=True) as send_packet:
+                send_packet.side_effect = SEND_PACKET
+                simulation.run_for(100)
+            packets = (call.args[1:] for call in send_packet.call_args_list)
+            added_bytes.append(
+                sum(len(data) for index, _, data in packets if 100 <= index < 200) / 100
+            )
     assert 0 < added_bytes[1] < added_bytes[0] + 100
 
 

@@ -5,10 +5,10 @@ from collections.abc import Iterable
 from msgspec import Raw, Struct, msgpack
 from msgspec.structs import replace
 
-from meshfl.admin.placement import format_node_name
 from meshfl.admin.registry import NodeRecord, OperatorState, Registry
 from meshfl.admin.sites import Site
 from meshfl.node.addresses import parse_address
+from meshfl.node.changes import format_node_name
 from meshfl.node.config import CONFIG_FILE, NodeEntry
 
 

@@ -99,10 +99,6 @@ class Placement:
         return self.neighbor_indexes[offsets[indexes.start] : offsets[indexes.stop]]
 
 
-def format_node_name(node: int) -> str:
-    return f"node-{node}"
-
-
 def plan_placement(
     fleet: Topology,
     failure_domains: Sequence[int],

@@ -16,11 +16,7 @@ from msgspec.structs import replace
 
 from meshfl.admin.authority import Authority, create_authority, encode_private_key
 from meshfl.admin.node_directories import write_node_directories
-from meshfl.admin.placement import (
-    Integers,
-    Placement,
-    format_node_name,
-)
+from meshfl.admin.placement import Integers, Placement
 from meshfl.admin.region_division import MeshDivision, SurveyedTopology, divide_mesh
 from meshfl.admin.region_placement import NodeListener, PlacedRegion, place_regions
 from meshfl.admin.registry import (
@@ -35,6 +31,7 @@ from meshfl.admin.sites import Site, plan_sites
 from meshfl.admin.tokens import ensure_token
 from meshfl.errors import InputError
 from meshfl.node import config as files
+from meshfl.node.changes import format_node_name
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, TransportName
 from meshfl.protocol.records import build_epoch
 from meshfl.protocol.regions import format_fleet_id

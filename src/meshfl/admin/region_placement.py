@@ -15,10 +15,11 @@ from typing import Any
 
 import numpy as np
 
-from meshfl.admin.placement import Integers, Placement, format_node_name, plan_placement
+from meshfl.admin.placement import Integers, Placement, plan_placement
 from meshfl.admin.region_division import MeshDivision, RegionMesh
 from meshfl.admin.uplinks import NO_UPLINK
 from meshfl.errors import InputError
+from meshfl.node.changes import format_node_name
 from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.records import WITNESS_COUNT, build_epoch
 from meshfl.protocol.regions import ONLY_REGION, Region

@@ -5,8 +5,9 @@ from functools import partial
 
 import numpy as np
 
-from meshfl.admin.placement import Placement, format_node_name
+from meshfl.admin.placement import Placement
 from meshfl.faults import actions
+from meshfl.node.changes import format_node_name
 from meshfl.report.regional_observer import Observer
 from meshfl.report.topology import Indexes, Mask
 

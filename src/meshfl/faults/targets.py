@@ -9,8 +9,9 @@ from random import Random
 
 import numpy as np
 
-from meshfl.admin.placement import Placement, format_node_name
+from meshfl.admin.placement import Placement
 from meshfl.faults.schedule import Phase, Role, Targets
+from meshfl.node.changes import format_node_name
 from meshfl.protocol.history import Commit, Decide, Entry, Propose, Provision, Save, Start, WaveEnd
 from meshfl.report.decided_epochs import build_roster_mask
 

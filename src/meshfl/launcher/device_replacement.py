@@ -4,10 +4,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from meshfl.admin import life_cycle
-from meshfl.admin.placement import format_node_name
 from meshfl.admin.publishing import publish_changes
 from meshfl.admin.region_placement import PlacedRegion
 from meshfl.admin.registry import open_operator_state
+from meshfl.node.changes import format_node_name
 from meshfl.synthetic.recipe import format_device_id
 
 

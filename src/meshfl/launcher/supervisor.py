@@ -10,7 +10,6 @@ from pathlib import Path
 
 from rich.console import Console
 
-from meshfl.admin.placement import format_node_name
 from meshfl.errors import MeshflError
 from meshfl.faults.schedule import FaultSchedule
 from meshfl.launcher.fault_driver import FaultDriver
@@ -19,6 +18,7 @@ from meshfl.launcher.node_process import build_arguments, build_command
 from meshfl.launcher.preloading import PreloadedProcesses, preload_processes
 from meshfl.launcher.stalls import StallReporter
 from meshfl.launcher.state import StatePlan, count_available_cores
+from meshfl.node.changes import format_node_name
 from meshfl.node.config import CONFIG_FILE
 from meshfl.node.preparation import ReadingRequest
 from meshfl.readings.fleet import Fleet

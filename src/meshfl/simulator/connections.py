@@ -4,8 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
-from meshfl.admin.placement import Placement, format_node_name
+from meshfl.admin.placement import Placement
 from meshfl.host.border_router import compute_address
+from meshfl.node.changes import format_node_name
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.simulator.events import ChangePacket, Disconnect, Event, Frame, RadioCharges
 from meshfl.simulator.profiles import LinkProfile

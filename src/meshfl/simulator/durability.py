@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from meshfl.admin.placement import format_node_name
 from meshfl.archive.layout import list_candidates, list_versions, read_model
+from meshfl.node.changes import format_node_name
 from meshfl.protocol.history import Entry, Propose, Provision, Save
 from meshfl.protocol.records import compute_hash
 from meshfl.simulator.disk import DiskImage

@@ -2,9 +2,9 @@
 
 from collections import deque
 
-from meshfl.admin.placement import format_node_name
 from meshfl.checker.liveness import MAX_LAG_ROUNDS
 from meshfl.faults.schedule import SlowDisk
+from meshfl.node.changes import format_node_name
 from meshfl.protocol.history import Decide, Entry, Propose, Save
 from meshfl.simulator.simulation import Simulation
 

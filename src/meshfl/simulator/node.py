@@ -13,7 +13,6 @@ from random import Random
 from msgspec import Struct
 from msgspec.structs import replace
 
-from meshfl.admin.placement import format_node_name
 from meshfl.archive.layout import format_store
 from meshfl.checker.capture import CaptureWriter
 from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, StopNode
@@ -22,6 +21,7 @@ from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback, Recorder
 from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
+from meshfl.node.changes import format_node_name
 from meshfl.protocol import history
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.channel import Channel

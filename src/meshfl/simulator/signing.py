@@ -7,13 +7,14 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.node_records import NewNode
-from meshfl.admin.placement import Placement, format_node_name
+from meshfl.admin.placement import Placement
 from meshfl.node.changes import (
     Change,
     NodeContact,
     build_enrollment_batch,
     build_revocation_set,
     compute_chain_hash,
+    format_node_name,
     sign_change,
 )
 from meshfl.node.enrollments import build_body, build_enrollment_range, sign_body

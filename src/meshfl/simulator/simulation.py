@@ -14,13 +14,12 @@ from typing import Self
 
 from pyroaring import BitMap
 
-from meshfl.admin.placement import format_node_name
 from meshfl.archive.layout import read_model
 from meshfl.faults.actions import Action, ReplaceDevice, SetCuts, SetPaused, StartNode, StopNode
 from meshfl.faults.injector import FaultInjector
 from meshfl.host.host import Host
 from meshfl.inspection.wire.messages import Query, QueryResult
-from meshfl.node.changes import CertificateRevocation, PolicyChange
+from meshfl.node.changes import CertificateRevocation, PolicyChange, format_node_name
 from meshfl.protocol.history import Entry
 from meshfl.protocol.policy import Directive
 from meshfl.protocol.records import encode_indexes
