@@ -60,10 +60,16 @@ A likely cause is that an example's weight is the inverse square of its usual er
 | With a cluster's adapter after 200 rounds | -4.4% / -5.0% |
 | **The same, with 30% more weight on underestimates in the adapter's gradient** | -3.0% / -3.2% |
 
-That weight leaves the median's error as it was. With the second network, 2.5 times the adapter's rate, or 4 times its steps, changed no fleet's MAE by more than 0.4% for the better,
+That weight leaves the median's error as it was. It gained less on the final meters, at most 1.4 points and nothing for single households. It also raises the mean of loads with wide
+symmetric errors: the substations' day-ahead total went from +4.8% to +6.6% in the protocol. A weight that follows the quantiles' skew would avoid that, and was not tried.
+
+With the second network, 2.5 times the adapter's rate, or 4 times its steps, changed no fleet's MAE by more than 0.4% for the better,
 and some by 2% for the worse. So more training is not what clusters lack in order to gain over one model.
 
 ## CPU time
 
 An autoregression needs only the correlations up to its horizon, so dot products replace two transforms, and one solve replaces an inverse. Both give the same forecasts.
 The network was one stage of a listing, which therefore sized its batches at about 12 devices and paid the fixed cost of 4 ms for each. It now pauses four times per chunk of 48 rows.
+
+The guard and the peaks took about what this gained. On a busy machine, a batched forecast took 0.84 to 0.98 ms before all three and 0.89 to 1.14 ms after. The forecasts of a live cycle at 4,000 devices took
+2.8 and 2.0 s before, and 2.1 and 2.5 s after, in alternating runs. The analogs' features are the largest part, and sampling their lags needs new parameters.
