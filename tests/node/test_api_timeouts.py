@@ -20,7 +20,11 @@ async def serve_handler(monkeypatch, handler):
     """Yield a function that opens a connection without running the event loop."""
     application = web.Application()
     application.router.add_get("/", handler)
-    node_api = SimpleNamespace(is_remote=False, build_application=lambda: application)
+    node_api = SimpleNamespace(
+        is_remote=False,
+        build_application=lambda: application,
+        start_forwarded_server=lambda: asyncio.sleep(0),
+    )
     monkeypatch.setattr(api, "NodeApi", lambda _: node_api)
     with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
         task = asyncio.create_task(api.serve_api(None, listener))
