@@ -1,6 +1,9 @@
 """Enrollment bodies, revoked grants and renewals in a region behind another one's gateway."""
 
+import pytest
+
 from meshfl.admin.registry import read_registry
+from meshfl.errors import InputError
 from meshfl.node.credentials import Credentials
 from tests.operations.test_change_conflicts import copy_state, run_device_command
 from tests.support.waiting import wait_until
@@ -20,3 +23,12 @@ def test_a_restored_copy_finds_a_body_and_renews_across_a_border(create_towns):
     assert "1 of 1" in run_device_command(copy, "renew", "--node", "node-6", *url)
     assert Credentials(fleet.get_directory(6)).certificate.serial > previous_serial
     assert read_registry(copy, "b").device_ids == [*far, "new"]
+
+
+def test_a_restored_copy_refuses_an_identifier_of_another_region(create_towns):
+    fleet = create_towns([3, 3], 2)
+    fleet.start_all()
+    copy = copy_state(fleet)
+    fleet.run_command("device", "enroll", "new", "--neighbors", fleet.towns[1][0])
+    with pytest.raises(InputError, match="'new' is in use in the region 'b'"):
+        run_device_command(copy, "enroll", "new", "--neighbors", fleet.towns[0][0])

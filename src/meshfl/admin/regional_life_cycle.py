@@ -150,9 +150,8 @@ def _choose_regions(changes: RegionalChanges, devices: Sequence[NewDevice]) -> M
     It is the declared one, or that of the device's node, or that of most of its neighbors.
     """
     new_ids = {device.device_id for device in devices}
-    neighbor_ids = {key for device in devices for key in device.neighbor_ids} - new_ids
-    if not changes.device_regions.keys() >= neighbor_ids:
-        changes.catch_up_regions()
+    # Another copy of the state directory may have enrolled one of `new_ids` in any region.
+    changes.catch_up_regions()
     regions, node_regions = dict(changes.device_regions), map_node_regions(changes.state_directory)
     spellings = map_spellings(regions)
     for device_id in sorted(new_ids):
