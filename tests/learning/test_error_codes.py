@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from meshfl.learning.error_codes import remove_error_codes
+from meshfl.learning.rounding import round_readings
 from tests.learning.support import create_buffer, create_workload, generate_loads
 from tests.learning.test_forecast_faults import forecast_histories
 from tests.learning.test_scheduled_loads import generate_schedule
@@ -11,7 +12,7 @@ from tests.learning.test_scheduled_loads import generate_schedule
 pytestmark = pytest.mark.filterwarnings("error")
 
 
-@pytest.mark.parametrize("codes", [(65535,), (-9999,), (65535, 32767)], ids=str)
+@pytest.mark.parametrize("codes", [(65535,), (-9999,), (65535, 32767), (3276.7,)], ids=str)
 @pytest.mark.parametrize("slots", [[1], [95], range(88, 104)], ids=str)
 def test_a_daily_code_equals_a_gap_in_forecasts_signatures_and_updates(codes, slots):
     loads = generate_loads(1, 10).repeat(2, axis=0)
@@ -38,11 +39,27 @@ def test_a_large_switched_load_is_no_code(base_kw, peak_kw, noise):
     assert forecast_histories([loads], "local")[0, 1, 0] == pytest.approx(peak_kw, rel=0.2)
 
 
+@pytest.mark.parametrize(("peak_kw", "noise"), [(630, 0), (1000, 0.001), (-500, 0.001), (2500, 0)])
+def test_a_steady_load_on_a_timer_is_no_code_and_overloads_its_transformer(peak_kw, noise):
+    slots = np.arange(20 * 96) % 96
+    loads = np.where((slots >= 32) & (slots < 64), peak_kw, 2.0)[None]
+    loads *= 1 + np.random.default_rng(0).normal(0, noise, loads.shape)
+    forecast = create_workload(create_buffer(loads), horizon=96).compute_forecast(0, None)
+    assert forecast.median_kw[48] == pytest.approx(peak_kw, rel=0.1)
+    assert forecast.peak.compute_overload_probability(0.8 * abs(peak_kw)) > 0.9
+
+
 def test_a_huge_new_load_is_followed_while_it_lasts_and_forecast_once_it_has_recurred():
     loads = generate_schedule(range(7), range(8, 16), 5, 2000)
     loads[: 20 * 96] = generate_schedule([], [], 5, 0)[: 20 * 96]
     actual = forecast_histories([loads[: 20 * 96 + 48], loads[: 24 * 96 + 32]], "local")
     np.testing.assert_allclose(actual[:, 1, 0], 2000, rtol=0.2)
+
+
+def test_a_daily_999_among_small_loads_is_a_code():
+    values = round_readings(np.where(np.arange(960) % 96, 2, 999)[None])
+    remove_error_codes(values, 96)
+    assert np.nanmax(values) < 3
 
 
 def test_a_constant_load_with_a_brief_standby_is_no_code():

@@ -1,8 +1,8 @@
 """Turns readings far above all others into gaps, unless they behave like a switched load.
 
-For example, 65535 among readings under 60 kW is an error code, however often it recurs. A load of
-that size would leave partial steps between both levels, or else vary and follow a schedule. The
-network cannot learn this difference, since it is free of scale: to it, a daily code is a timer.
+For example, 65535 among readings under 60 kW is an error code, however often it recurs, but a daily
+630 kW among readings of 2 kW is a pump. The network cannot learn this difference, since it is free
+of scale: to it, a daily code is a timer.
 """
 
 import numpy as np
@@ -14,6 +14,11 @@ from meshfl.learning.arrays import Floats
 # under 300 kW from counting as one, however small its standby load is.
 _MIN_FAULT_RATIO, _STANDBY_KW = 30, 10
 _MAX_CODE_COUNT = 2
+# A code exceeds what a distribution transformer carries, or is the one common code below that. The
+# rounding makes a steady load as exact as a code, so nothing else separates them.
+_MIN_CODE_KW = 3000
+# The rounding interval of 999.
+_NINES_MIN_KW, _NINES_MAX_KW = 996, 1000
 # This share of a scheduled load's readings has a counterpart a day or a week away.
 _MIN_RECURRING_SHARE = 0.75
 
@@ -38,8 +43,13 @@ def remove_error_codes(values: Floats, day_steps: int, min_remaining_count: int 
             series[_select_faults(series, is_high, day_steps)] = np.nan
 
 
+def _can_be_code(load_kw: float) -> bool:
+    return abs(load_kw) >= _MIN_CODE_KW or _NINES_MIN_KW <= abs(load_kw) < _NINES_MAX_KW
+
+
 def _select_faults(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -> NDArray[np.bool_]:
-    if len(set(series[is_high].tolist())) <= _MAX_CODE_COUNT:
+    levels = set(series[is_high].tolist())
+    if len(levels) <= _MAX_CODE_COUNT and all(map(_can_be_code, levels)):
         return is_high
     is_recurring = np.zeros_like(is_high)
     for lag in day_steps, 7 * day_steps:
