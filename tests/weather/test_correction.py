@@ -80,6 +80,25 @@ def test_late_or_unrelated_weather_does_no_harm(sample, plain_loads):
     assert error < 1.005 * plain_error and coverage > plain_coverage - 0.01
 
 
+def test_a_forecast_in_fahrenheit_counts_as_one_without_temperatures(sample):
+    origin = 30 * DAY
+
+    def forecast_with_temperatures(convert_codes):
+        def edit_issue(issue):
+            if issue.issue_time < sample.get_time(origin):
+                return structs.replace(issue, codes=tuple(codes[:12] for codes in issue.codes))
+            return structs.replace(issue, codes=(convert_codes(issue.codes[0]), *issue.codes[1:]))
+
+        return sample.forecast_loads(lambda issues: map(edit_issue, issues), [origin + 24])
+
+    def convert_to_fahrenheit(codes):
+        return bytes(min(round(1.8 * code - 40), MISSING_CODE - 1) for code in codes)
+
+    fahrenheit = forecast_with_temperatures(convert_to_fahrenheit)
+    assert (fahrenheit != forecast_with_temperatures(bytes)).any()
+    np.testing.assert_array_equal(fahrenheit, forecast_with_temperatures(lambda _: b""))
+
+
 def test_leads_without_weather_are_unchanged(sample):
     origin = 30 * DAY
     plain = sample.forecast_loads(lambda _: [], [origin])

@@ -110,6 +110,25 @@ def test_a_forecast_keeps_60_hours_and_the_past_since_its_predecessor(tmp_path):
     assert read_rows(tmp_path, rows, {"": MIDNIGHT - 7200})[0].first_hour - HOUR == -2
 
 
+def test_irradiance_in_kilowatts_is_refused_and_darkness_is_not(tmp_path):
+    def read_irradiance(values):
+        return read_text(
+            tmp_path, "issue_time,timestamp,irradiance_w_m2\n" + format_rows(0, values)
+        )
+
+    with pytest.raises(InputError, match=r"line 3: irradiance_w_m2 '0.8' .* convert kW/m2"):
+        read_irradiance({6: 0.1, 12: 0.8, 18: 0})
+    for values in {6: 0, 18: 0}, {5: 0, 6: 0.8}, {6: 0.8, 18: 30}:
+        assert read_irradiance(values)
+
+
+def test_a_point_that_may_group_the_digits_of_an_irradiance_is_refused(tmp_path):
+    text = "timestamp;irradiance_w_m2\n2026-03-02T11:00Z;{}\n2026-03-02T12:00Z;1.020\n"
+    with pytest.raises(InputError, match=r"line 3: irradiance_w_m2 '1.020' is ambiguous"):
+        read_text(tmp_path, text.format(960))
+    assert read_text(tmp_path, text.format("12.000"))[""][0].codes[1] == bytes([2, 0])
+
+
 def test_observations_are_divided_into_days(tmp_path):
     issues = read_rows(tmp_path, format_rows(None, dict.fromkeys(range(-2, 30), 2)))
     assert [(issue.issue_time - MIDNIGHT) // 3600 for issue in issues] == [-1, 23, 29]

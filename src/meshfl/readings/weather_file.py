@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as compute
 import pyarrow.parquet as parquet
 from numpy.typing import NDArray
 
@@ -36,7 +37,10 @@ Integers = NDArray[np.int64]
 MAX_INTERPOLATED_HOURS = 3
 # A pyranometer reads slightly below 0 at night. Values this many codes out of range are clipped.
 _CLIPPED_CODE_COUNT = 4
+# No day's irradiance peaks this low, except at 0 in the polar night.
+_MAX_IRRADIANCE_KW_M2 = 1.6
 _GENERATED = {b"meshfl": b"generated"}
+_IRRADIANCE = VARIABLES[1].name
 _KEY_NAMES = "weather_zone", "issue_time", "timestamp"
 _TIME_PROBLEM = "is not an ISO 8601 timestamp with an offset, like 2025-01-31T08:15:00+01:00"
 
@@ -85,6 +89,22 @@ class _Table:
         )
         return values
 
+    def check_irradiance(self, values: NDArray[np.float64], timestamps: Integers) -> None:
+        """Refuse daylight that would be read as darkness."""
+        is_lit = values > 0
+        is_small = is_lit & (values < _MAX_IRRADIANCE_KW_M2)
+        if not is_small.any():
+            return
+        # Around midnight, a file of a few hours can have only twilight.
+        if (is_small == is_lit).all() and np.ptp(timestamps[values == values]) >= DAY_SECONDS / 2:
+            problem = "is the highest of its column; convert kW/m2 to W/m2"
+            self.refuse_rows(values == values[is_lit].max(), _IRRADIANCE, problem)
+        if self.file.delimiter == ";":
+            cells = parse_text(self.columns[_IRRADIANCE][1])
+            is_grouped = np.asarray(compute.match_substring_regex(cells, r"^1\.\d{3}$"))
+            if compute.match_substring(cells, ".").true_count == is_grouped.sum():
+                self.refuse_rows(is_grouped, _IRRADIANCE, "is ambiguous; write it like 1020 or 1.0")
+
 
 def read_weather_file(
     path: Path,
@@ -108,6 +128,7 @@ def read_weather_file(
     if not has_value.any():
         raise InputError(f"{path} has no row with a weather value")
     table.refuse_rows(has_value & (timestamps == NO_TIMESTAMP), "timestamp", "is empty; fill it in")
+    table.check_irradiance(values[1], timestamps)
     issue_times = np.full(len(timestamps), NO_TIMESTAMP)
     if "issue_time" in table.columns:
         issue_times = table.parse_times("issue_time")

@@ -21,6 +21,8 @@ Mask = NDArray[np.bool_]
 HISTORY_DAYS = 28
 # A variable, and a device, needs this many days of values.
 MIN_HISTORY_DAYS = 7
+# A forecast this much warmer than the history, on average, is in Fahrenheit: -15 C is 5 F.
+MAX_WARMING_KELVIN = 20
 # The weight of a day in a mean, relative to that of the next day.
 PROFILE_DECAY = 0.9
 # The weight of a day of the other type.
@@ -93,6 +95,9 @@ class Grid:
         is_present = values == values
         is_used = is_present[:, :past_hour_count].sum(axis=1) >= MIN_HISTORY_DAYS * 24
         is_used &= is_present[:, past_hour_count]
+        if is_used[0]:
+            past_mean, future_mean = map(np.nanmean, np.split(values[0], [past_hour_count]))
+            is_used[0] = future_mean - past_mean < MAX_WARMING_KELVIN
         if not is_used.any():
             return None
         hourly = values[_DRIVER_VARIABLES].clip(_DRIVER_LOWS, _DRIVER_HIGHS) / _DRIVER_SCALES
