@@ -1,4 +1,7 @@
-"""Resident memory of a real one-device node that has trained every stage and served a forecast."""
+"""Resident memory of a real one-device node that has trained every stage and served a forecast.
+
+The fleet has weather.
+"""
 
 import argparse
 import re
@@ -24,7 +27,7 @@ ROUND_COUNT = 18
 
 
 def generate_long_fleet(*arguments, **options):
-    return generate_fleet(*arguments, **options | {"days": HISTORY_DAYS})
+    return generate_fleet(*arguments, **options | {"days": HISTORY_DAYS, "weather": True})
 
 
 def read_megabytes(process_id: int, field: str) -> float:
@@ -39,7 +42,8 @@ def measure_memory(directory: Path, options: list[str], round_count: int) -> str
         client = fleet.get_client(0)
         for number in range(round_count):
             wait_until(lambda number=number: client.list_devices()[0].serving.round > number)
-        assert client.list_forecasts()[0].source == "cluster"
+        [forecast] = client.list_forecasts()
+        assert forecast.source == "cluster" and forecast.weather_issue_time
         # Without a quorum, the node is as idle as between two rounds.
         fleet.kill_nodes(1, 2)
         time.sleep(1.5 * TRIM_POLL_SECONDS)

@@ -4,6 +4,7 @@ import subprocess
 import sys
 import tracemalloc
 import weakref
+from pathlib import Path
 
 import pytest
 
@@ -37,6 +38,33 @@ def test_a_node_does_not_import_multiprocessing():
     code = "import sys, meshfl.node.process; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert "multiprocessing" not in modules
+
+
+def test_training_and_serving_do_not_import_masked_arrays():
+    # np.median, np.quantile and np.unique import them, which takes 1.4 MB.
+    code = """
+import sys
+from tests.learning.support import *
+workload = create_workload(create_buffer(generate_loads(3, days=28)))
+workload.compute_signatures(range(3))
+model = train_network(workload, range(3), train_model(workload, range(3), 5), 3)
+workload.compute_forecasts(range(3), model)
+print(*sys.modules)"""
+    root = Path(__file__).parents[2]
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True, cwd=root).split()
+    assert "numpy.ma" not in modules
+
+
+def test_a_node_imports_the_http_client_only_on_demand():
+    code = """
+import sys
+from meshfl.node.http.server_import import import_http_server
+import_http_server()
+import meshfl.node.process
+assert "aiohttp.client" not in sys.modules
+from aiohttp import ClientSession, __version__
+assert "." in __version__"""
+    subprocess.run([sys.executable, "-c", code], check=True)
 
 
 def measure_peak_bytes(function, *arguments):

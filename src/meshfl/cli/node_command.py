@@ -2,7 +2,6 @@
 
 import argparse
 import gc
-import importlib
 import logging
 import os
 import signal
@@ -11,6 +10,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
+
+from meshfl.node.http.server_import import import_http_server
 
 if TYPE_CHECKING:
     from meshfl.node.assembly import Node
@@ -63,7 +64,7 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
         signal.signal(signal_number, lambda *_: sys.exit(0))
     gc.disable()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    _import_http_server()
+    import_http_server()
     from meshfl.admin.settings import convert_values, find_current_run
     from meshfl.launcher.pid_file import remove_pid, write_pid
     from meshfl.launcher.preloading import wait_for_start_request
@@ -124,14 +125,3 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
             stream.flush()
     # All files are closed. Finalizing the interpreter would take 0.2 s with 12,500 devices.
     os._exit(exit_code)
-
-
-def _import_http_server() -> None:
-    """Import aiohttp without the 90 ms and 2 MB with which its unused client loads the CAs."""
-    configured_path = os.environ.get("SSL_CERT_FILE")
-    os.environ["SSL_CERT_FILE"] = os.devnull
-    importlib.import_module("aiohttp")
-    if configured_path is None:
-        del os.environ["SSL_CERT_FILE"]
-    else:
-        os.environ["SSL_CERT_FILE"] = configured_path

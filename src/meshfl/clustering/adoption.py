@@ -7,6 +7,7 @@ other clusters without it, and it ends once a survey finds the same kind itself.
 
 from collections.abc import Collection, Sequence
 from functools import lru_cache
+from statistics import median
 
 import numpy as np
 from msgspec import msgpack, structs
@@ -68,7 +69,7 @@ def adopt_cluster(
         member_counts=(*record.member_counts, member_count),
         landmarks=select_rows(record.landmarks) + centroid,
         labels=select_rows(record.labels) + bytes([cluster_count]),
-        radii=select_rows(record.radii) + bytes([int(np.median(list(record.radii)))]),
+        radii=select_rows(record.radii) + bytes([int(median(record.radii))]),
         shares=select_rows(record.get_shares()) + b"\1",
         carried=(),
         adopted_numbers=(*record.adopted_numbers, number),

@@ -114,7 +114,7 @@ class _Partitioner:
             # A continuum has no natural boundaries, so the previous ones stay.
             clusters = [
                 self._split_at_valleys(rows[previous.labels == label], parameters.HYSTERESIS**2)
-                for label in np.unique(previous.labels)
+                for label in sorted(set(previous.labels.tolist()))
             ]
             is_continuum, parts = True, self._split_continuum(clusters, is_recut=True)
         elif is_continuum:

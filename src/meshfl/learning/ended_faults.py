@@ -10,6 +10,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.learning.analog.reductions import compute_median
 from meshfl.learning.arrays import Floats
 from meshfl.learning.calendar import Calendar, count_slots
 from meshfl.learning.error_codes import remove_error_codes
@@ -61,7 +62,7 @@ def _select_faults(values: Floats, is_suspect: _Mask, calendar: Calendar) -> _Ma
     if not 2 <= len(suspects) < len(steps) / 2 or len(run_starts) > _MAX_RUN_COUNT:
         return no_faults
     # One exact value is an error code on any type of day, and two such runs can coincide.
-    is_code = bool(suspects.any() and np.mean(suspects == np.median(suspects)) > 0.5)
+    is_code = bool(suspects.any() and np.mean(suspects == compute_median(suspects)) > 0.5)
     distance_days = (run_starts[:, None] - run_starts) / calendar.slot_count
     weekly_count = np.count_nonzero(np.abs(distance_days - 7) <= _WEEKLY_TOLERANCE_DAYS)
     times = calendar.cells[: len(values)] % calendar.slot_count

@@ -10,6 +10,7 @@ a device substitutes the solution of its own statistics. One round therefore fit
 """
 
 from dataclasses import dataclass
+from statistics import median
 
 import numpy as np
 
@@ -186,7 +187,7 @@ def is_initial_model(parameters: Parameters) -> bool:
 def _solve_output_step(statistics: Floats, offsets_from_default: Floats) -> Floats:
     curvature, descent = unpack_statistics(statistics, offsets_from_default.shape[1])
     # The weight of a feature that hardly varies stays at its default instead of drifting.
-    penalty = OUTPUT_PENALTY * np.median(curvature.diagonal())
+    penalty = OUTPUT_PENALTY * median(curvature.diagonal())
     curvature += penalty * np.eye(len(curvature))
     return solve_step(curvature, descent - penalty * offsets_from_default, OUTPUT_DAMPING)
 

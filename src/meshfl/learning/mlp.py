@@ -32,7 +32,7 @@ class MlpModel(ForecastModel):
     def __init__(self, settings: FleetSettings) -> None:
         super().__init__(settings)
         self._create_optimizer = get_configured_optimizer()
-        self._input_leads = np.unique(np.linspace(1, settings.horizon, 4).astype(int))
+        self._input_leads = np.linspace(1, settings.horizon, min(settings.horizon, 4)).astype(int)
         self.max_update_norm = 2 * max(settings.horizon, 4) ** 0.5
         self.batch_size = max(2, 256 // (4 + settings.horizon))
 

@@ -16,13 +16,22 @@ TRIM_POLL_SECONDS = 2.0
 TRIM_CPU_SECONDS = 0.01
 # By default each of a node's connections caches 2 MB of pages, which the kernel also caches.
 SQLITE_HEAP_BYTES = 256 << 10
+# glibc's M_MMAP_THRESHOLD, and the size of the smallest array that gets its own mapping.
+_MMAP_THRESHOLD_PARAMETER, _MMAP_THRESHOLD_BYTES = -3, 64 << 10
 
-_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
+_libc = ctypes.CDLL(None)
+_malloc_trim = getattr(_libc, "malloc_trim", None)
 
 
 def trim_heap() -> None:
     if _malloc_trim:
         _malloc_trim(0)
+
+
+def map_large_arrays() -> None:
+    """Keep large arrays out of the heap, whose holes raise the peak. Each then faults its pages."""
+    if _malloc_trim:
+        _libc.mallopt(_MMAP_THRESHOLD_PARAMETER, _MMAP_THRESHOLD_BYTES)
 
 
 def limit_sqlite_heap() -> None:

@@ -21,7 +21,12 @@ from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config, read_provisioning
 from meshfl.node.garbage_collection import collect_frozen_garbage, enable_collection
-from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT, limit_sqlite_heap, trim_heap_after_work
+from meshfl.node.heap import (
+    MAX_TRIMMED_DEVICE_COUNT,
+    limit_sqlite_heap,
+    map_large_arrays,
+    trim_heap_after_work,
+)
 from meshfl.node.http.api import serve_api
 from meshfl.node.later_term import fetch_later_term
 from meshfl.node.neighbor_contact import contact_neighbors
@@ -131,6 +136,8 @@ async def _serve(
             limit_sqlite_heap()
             # The imports leave cycles, which would otherwise be frozen.
             gc.collect()
+        if len(node.host.specs) == 1:
+            map_large_arrays()
         enable_collection()
         logger.info(
             "%s hosts %d devices; mesh on %s, API on %s",

@@ -125,7 +125,8 @@ def _inject_idle_day(episode: Episode) -> None:
     start = midnight - day_steps * int(episode.draw_choice(0, 0, 0, 1, 1, 2, 7))
     week = loads[midnight - 7 * day_steps : midnight]
     if start >= episode.start and np.isfinite(week).any() and not episode.is_rest_day[start]:
-        base_kw = np.nanquantile(week, 0.1)
+        ordered = np.sort(week[np.isfinite(week)])
+        base_kw = np.float32(np.interp(0.1, np.linspace(0, 1, len(ordered)), ordered))
         share = episode.draw_choice(0, 0.03, 0.15)
         for values in episode.readings, loads:
             values[start : start + day_steps] *= share

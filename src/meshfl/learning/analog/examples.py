@@ -105,7 +105,7 @@ def predict_episodes(
     windows = episodes.windows
     readings = windows.loads[:, : windows.origin_column + 1]
     groups, forecasts = [], []
-    for origin in np.unique(windows.local_origins):
+    for origin in sorted(set(windows.local_origins.tolist())):
         groups.append(np.flatnonzero(windows.local_origins == origin))
         values = readings[groups[-1]]
         values = values[:, np.argmax(np.isfinite(values).any(0)) :]
