@@ -309,7 +309,11 @@ class RunRequest:
         from meshfl.report.output_checks import check_held_out_range, check_outputs
 
         check_outputs(settings, self._report_path, self._predictions_path, self._html_path)
-        self.fleet.load_weather()
+        if count := self.fleet.count_devices_without_weather():
+            self.console.out(
+                f"warning: {count:,} devices get no forecast from the weather file, since no row "
+                "has both their weather_zone and an issue_time"
+            )
         check_held_out_range(
             self.fleet, settings, is_evaluated=self.is_evaluated, replay_steps=self.replay_steps
         )

@@ -7,7 +7,9 @@ import pytest
 from meshfl.errors import InputError
 from meshfl.readings.fleet_weather import find_weather_file, read_zones_in_subprocess
 from meshfl.readings.weather_file import read_weather_file
+from meshfl.synthetic.generator import generate_fleet
 from meshfl.weather.wire.messages import Issue
+from tests.support.commands import run_command
 
 MIDNIGHT = int(datetime(2026, 3, 2, tzinfo=UTC).timestamp())
 HOUR = MIDNIGHT // 3600
@@ -108,6 +110,24 @@ def test_a_forecast_keeps_60_hours_and_the_past_since_its_predecessor(tmp_path):
     assert (first.first_hour - HOUR, len(first.codes[2])) == (-100, 160)
     assert (second.first_hour - HOUR, len(second.codes[2])) == (0, 66)
     assert read_rows(tmp_path, rows, {"": MIDNIGHT - 7200})[0].first_hour - HOUR == -2
+
+
+def test_parquet_times_without_a_zone_are_refused(tmp_path):
+    table = pyarrow.table({"timestamp": [datetime(2026, 3, 2)], "temperature_c": [5.0]})
+    pyarrow.parquet.write_table(table, tmp_path / "weather.parquet")
+    with pytest.raises(InputError, match=r"row 1: timestamp .* has no time zone"):
+        read_weather_file(tmp_path / "weather.parquet")
+
+
+def test_a_run_warns_of_devices_whose_zone_has_no_forecast(tmp_path):
+    fleet = generate_fleet(tmp_path / "fleet", 3, days=3, scenario="uniform")
+    zones = zip(fleet.device_ids, ["north", "North", "007"], strict=True)
+    rows = [("device_id", "weather_zone"), *zones]
+    (fleet.path / "devices.csv").write_text("\n".join(map(",".join, rows)))
+    (fleet.path / "weather.csv").write_text(TEXT)
+    result = run_command("simulate", fleet.path, "--rounds", 1)
+    assert result.exit_code == 0
+    assert "warning: 2 devices get no forecast from the weather file" in result.stderr
 
 
 def test_irradiance_in_kilowatts_is_refused_and_darkness_is_not(tmp_path):

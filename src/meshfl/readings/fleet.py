@@ -118,6 +118,18 @@ class Fleet:
         """Return the issues of the weather file by zone; nothing without such a file."""
         return self._weather
 
+    def count_devices_without_weather(self) -> int:
+        """Return how many devices have no forecast in the weather file; 0 without such a file."""
+        if not self._weather:
+            return 0
+        zones = self.load_weather_zones()
+        covered_zones = {
+            zone
+            for zone, issues in self._weather.items()
+            if any(issue.observation_delay is None for issue in issues)
+        }
+        return sum(zones.get(name, "") not in covered_zones for name in self.device_ids)
+
     @contextmanager
     def prefetch_topology(self) -> Iterator[None]:
         """Read the devices and links on a thread. Their next use raises any error again."""

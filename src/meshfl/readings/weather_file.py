@@ -42,6 +42,7 @@ _MAX_IRRADIANCE_KW_M2 = 1.6
 _GENERATED = {b"meshfl": b"generated"}
 _IRRADIANCE = VARIABLES[1].name
 _KEY_NAMES = "weather_zone", "issue_time", "timestamp"
+_NAIVE_TIME_PROBLEM = "has no time zone; give the column one, as with pandas' tz_localize"
 _TIME_PROBLEM = "is not an ISO 8601 timestamp with an offset, like 2025-01-31T08:15:00+01:00"
 
 
@@ -70,7 +71,11 @@ class _Table:
 
     def parse_times(self, name: str) -> Integers:
         """Return Unix seconds, or NO_TIMESTAMP."""
-        microseconds, is_invalid = parse_valid_microseconds(self.columns[name][1])
+        column = self.columns[name][1]
+        if pa.types.is_timestamp(column.type) and not column.type.tz:
+            # As UTC, local times west of Greenwich would let a backtest see later issues.
+            self.refuse_rows(np.asarray(column.is_valid()), name, _NAIVE_TIME_PROBLEM)
+        microseconds, is_invalid = parse_valid_microseconds(column)
         self.refuse_rows(is_invalid, name, _TIME_PROBLEM)
         is_present, seconds = microseconds != NO_TIMESTAMP, microseconds // MICROSECONDS_PER_SECOND
         is_outside = is_present & ((seconds < 0) | (seconds >= MAX_TIMESTAMP))
