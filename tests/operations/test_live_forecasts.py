@@ -46,7 +46,7 @@ def test_a_degradation_reaches_the_api_the_metrics_and_the_chart(browser, create
     clients = [fleet.get_client(node) for node in range(3)]
     before = wait_until(lambda: get_accuracy(clients[0], 6))
     # The mean coverage of 6 devices has a standard deviation of about 0.1.
-    assert 0 < before.served_error < 0.2 and 0.45 < before.coverage <= 1
+    assert 0 < before.served_error < 0.2 and 0.5 < before.coverage <= 1
     for client in clients:
         post_noisy_day(client, random)
 
@@ -54,7 +54,9 @@ def test_a_degradation_reaches_the_api_the_metrics_and_the_chart(browser, create
         row = get_accuracy(clients[0], 6)
         return row if row and row.served_error > 4 * before.served_error else None
 
-    assert wait_until(find_degraded_accuracy).persistence_error > 2 * before.persistence_error
+    after = wait_until(find_degraded_accuracy)
+    assert after.persistence_error > 2 * before.persistence_error
+    assert after.coverage < before.coverage
     metric = get_metric(clients[0], "meshfl_cluster_served_error", cluster_id=before.cluster_id)
     assert metric > 3 * before.served_error
 

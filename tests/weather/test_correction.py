@@ -76,8 +76,15 @@ def test_late_or_unrelated_weather_does_no_harm(sample, plain_loads):
         sample.score_loads(sample.forecast_loads(partial(shift_issues, hours=24 * days)))
         for days in (3, 6, 9, 12)
     ]
+    assert max(error for error, _ in scores) < 1.01 * plain_error
     error, coverage = np.mean(scores, axis=0)
     assert error < 1.005 * plain_error and coverage > plain_coverage - 0.01
+
+
+@pytest.mark.xfail(strict=True, reason="unrelated weather can match a load by chance")
+def test_weather_that_matches_by_chance_does_no_harm(sample, plain_loads):
+    error, _ = sample.score_loads(sample.forecast_loads(partial(shift_issues, hours=9 * 24)))
+    assert error < 1.005 * sample.score_loads(plain_loads)[0]
 
 
 def test_a_forecast_in_fahrenheit_counts_as_one_without_temperatures(sample):
