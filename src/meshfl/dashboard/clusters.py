@@ -66,7 +66,9 @@ class ClusterTracker:
             chain = extend_chain(details.chain, cluster, saved)
             chain = self._complete_chain(chain, cluster, fleet.epoch, [*nodes, *summaries])
             updated[cluster.cluster_id] = replace(details, chain=chain)
-        if any(lacks_versions(updated[c.cluster_id].chain, c, fleet.epoch) for c in fleet.clusters):
+        if summaries and any(
+            lacks_versions(updated[c.cluster_id].chain, c, fleet.epoch) for c in fleet.clusters
+        ):
             saved = self._search_mesh(sort_by_epoch(summaries)[0])
             for cluster in fleet.clusters:
                 details = updated[cluster.cluster_id]

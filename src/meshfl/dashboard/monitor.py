@@ -173,7 +173,9 @@ class FleetMonitor:
                 prefix = Region(region.region or "").cluster_prefix
                 clusters = [c for c in fleet.clusters if c.cluster_id.startswith(prefix)]
                 part = replace(fleet, epoch=region.epoch, clusters=clusters, health=region.health)
-                self._clusters[region.region].update_details(part, {**own})
-                self._accuracy[region.region].update_errors(part, own)
+                # A region's histories would occupy the radio of each region on its route.
+                direct = {node: summary for node, summary in own.items() if not node.route}
+                self._clusters[region.region].update_details(part, {**direct})
+                self._accuracy[region.region].update_errors(part, direct)
         self._nodes = {summary.name: node for node, summary in current.items()}
         return replace(status, fleet=fleet), list(current.values())
