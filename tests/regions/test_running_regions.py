@@ -1,6 +1,7 @@
 """Regions on real nodes."""
 
 import json
+from datetime import UTC, datetime
 
 import pytest
 
@@ -106,6 +107,20 @@ def test_a_gateway_of_one_island_names_the_others(create_towns):
         ("b", False),
     ]
     assert status["fleet"]["health"] is None
+    weather_path = fleet.directory / "weather.csv"
+    hour = f"{datetime.now(UTC):%Y-%m-%dT%H}:00:00Z"
+    weather_path.write_text(f"issue_time,timestamp,temperature_c\n{hour},{hour},7\n")
+    command = "fleet", "weather", weather_path
+    output = fleet.run_command(*command, "--url", fleet.get_entry(1).api_url)
+    assert "no border link leads to the region 'a'" in output
+    assert "no border link" not in fleet.run_command(*command)
+
+
+def test_status_shows_a_setting_that_only_one_region_has(create_towns):
+    fleet = create_towns([3, 3], 2)
+    fleet.start_all()
+    fleet.run_command("fleet", "set", "gossip_steps=2", "--region", "b")
+    assert "Changed only in the region 'b': gossip_steps=2" in fleet.run_command("status")
 
 
 @pytest.mark.parametrize("node_count", [2, 7])

@@ -1,7 +1,7 @@
 """The operator's changes to border links. Both regions of a link sign their own end of it."""
 
 from collections import defaultdict, deque
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import NamedTuple
 
 from msgspec import msgpack
@@ -80,16 +80,29 @@ def announce_revocations(
     return list(groups)
 
 
-def check_region_routes(changes: RegionalChanges, start: str, targets: Iterable[str]) -> None:
-    """Raise InputError unless border links still lead from the region `start` to `targets`."""
-    reached, pending, missing = {start}, deque([start]), set(targets)
+def list_adjacent_regions(registry: Registry) -> set[str]:
+    devices = {index for index, device_id in enumerate(registry.device_ids) if device_id}
+    return {link.region for link in list_border_links(registry, devices)}
+
+
+def find_separated_regions(
+    starts: Iterable[str], targets: Iterable[str], list_adjacent: Callable[[str], set[str]]
+) -> list[str]:
+    """Return the regions of `targets` to which no border links lead from any of `starts`."""
+    reached, missing = set(starts), set(targets)
+    pending = deque(reached)
     while pending and not missing <= reached:
-        registry = changes.get_registry(pending.popleft())
-        devices = {index for index, key in enumerate(registry.device_ids) if key}
-        adjacent_regions = {link.region for link in list_border_links(registry, devices)}
+        adjacent_regions = list_adjacent(pending.popleft())
         pending.extend(adjacent_regions - reached)
         reached |= adjacent_regions
-    if names := sorted(missing - reached):
+    return sorted(missing - reached)
+
+
+def check_region_routes(changes: RegionalChanges, start: str, targets: Iterable[str]) -> None:
+    """Raise InputError unless border links still lead from the region `start` to `targets`."""
+    if names := find_separated_regions(
+        [start], targets, lambda name: list_adjacent_regions(changes.get_registry(name))
+    ):
         raise InputError(
             f"this would leave no route between the region {start!r} and the "
             f"{describe_regions(names)}, so nothing was changed; each side would need its own "

@@ -46,6 +46,8 @@ class WeatherPublication:
     # The zones that only the file has, and those that only devices have. "" stands for no zone.
     unused_zones: list[str]
     missing_zones: list[str]
+    # The regions that have none of those gateways, and no border links that lead to one.
+    unreached_regions: list[str]
 
 
 def publish_weather(
@@ -56,6 +58,7 @@ def publish_weather(
     Raise MeshflError unless a gateway has stored the issues.
     """
     # meshfl.api imports this module, and these would add 0.3 s to every client.
+    from meshfl.admin.borders import find_separated_regions, list_adjacent_regions
     from meshfl.admin.mesh_graph import iterate_specs
     from meshfl.admin.registry import list_region_names, open_operator_state, read_registry
     from meshfl.readings.weather_file import check_zones, read_weather_file
@@ -66,8 +69,11 @@ def publish_weather(
         infos, errors = _query_gateways(directory, urls)
         issues = read_weather_file(path, _find_newest_forecast_times(list(infos.values())))
         registries = chain([state.registry], (read_registry(directory, n) for n in other_regions))
-        specs = chain.from_iterable(map(iterate_specs, registries))
-        device_zones = {spec.weather_zone for _, spec in specs}
+        device_zones, adjacent_regions, node_regions = set(), {}, {}
+        for registry in registries:
+            device_zones |= {spec.weather_zone for _, spec in iterate_specs(registry)}
+            adjacent_regions[registry.region.name] = list_adjacent_regions(registry)
+            node_regions |= {node.entry.name: registry.region.name for node in registry.nodes}
         check_zones(path, issues.keys(), device_zones)
         _check_issue_times(path, issues)
         retained = [issue for zone in issues.values() for issue in select_retained_issues(zone)]
@@ -80,6 +86,11 @@ def publish_weather(
     failed_urls = {error.url for error in errors}
     if not (stored_urls := [client.url for client in infos if client.url not in failed_urls]):
         raise MeshflError(f"no node has stored the weather, so repeat the command: {errors[0]}")
+    nodes = (info.node for client, info in infos.items() if client.url in stored_urls)
+    # A node that another copy of the state directory has enrolled may be in any region.
+    starts = (
+        r for n in nodes for r in ([node_regions[n]] if n in node_regions else adjacent_regions)
+    )
     forecast_times = [issue.issue_time for issue in retained if issue.observation_delay is None]
     return WeatherPublication(
         issue_count=len(new_issues),
@@ -90,6 +101,9 @@ def publish_weather(
         errors=errors,
         unused_zones=sorted(issues.keys() - device_zones),
         missing_zones=sorted(device_zones - issues.keys()),
+        unreached_regions=find_separated_regions(
+            starts, adjacent_regions, adjacent_regions.__getitem__
+        ),
     )
 
 

@@ -8,6 +8,7 @@ import typer
 from meshfl.admin.settings import DEFAULT_WAIT_SECONDS, parse_assignments
 from meshfl.cli.client_options import RegionOption
 from meshfl.cli.operator_options import StateOption, UrlOption
+from meshfl.client.regions import describe_regions
 from meshfl.client.schema import FleetInfo
 
 app = typer.Typer(
@@ -147,6 +148,9 @@ def run_weather(
     if result.skipped_count:
         print(f"Skipped issues that are stored, superseded or expired: {result.skipped_count:,}.")
     warnings = list(map(str, result.errors))
+    if result.unreached_regions:
+        regions = describe_regions(result.unreached_regions)
+        warnings.append(f"no border link leads to the {regions}; add a --url of a node there")
     if result.newest_issue_time is None:
         warnings.append("no row has an issue_time; observations alone change no forecast")
     for zones, problem in (

@@ -1,10 +1,12 @@
 """`meshfl status`."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from meshfl.cli import client_options as options
 from meshfl.client.alarms import list_alarms, list_notices
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
+from meshfl.client.regions import describe_regions
 from meshfl.client.schema import ClusterInfo, FleetHealth, FleetInfo
 from meshfl.client.status import FleetStatus, NodeStatus, RegionStatus, format_names
 from meshfl.errors import MeshflError
@@ -63,6 +65,7 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
     print(f"Devices on these nodes: {format_counts(status.state_counts)}")
     if fleet.changed_settings:
         print("Changed settings:", *(f"{k}={v}" for k, v in fleet.changed_settings.items()))
+    print_regional_settings(status.regions, fleet)
     for alarm in list_alarms(status)[:MAX_ROW_COUNT]:
         print(f"Warning: {alarm}")
     for notice in list_notices(fleet):
@@ -87,6 +90,16 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
     )
     if len(clusters) > MAX_CLUSTER_COUNT:
         print(f"{len(clusters) - MAX_CLUSTER_COUNT} more clusters are shown by --region or --json.")
+
+
+def print_regional_settings(regions: Sequence[RegionStatus], fleet: FleetInfo) -> None:
+    """Print the changed settings that only some regions have."""
+    names_by_setting = defaultdict(list)
+    for region in regions:
+        for name, value in region.changed_settings.items() - fleet.changed_settings.items():
+            names_by_setting[f"{name}={value}"].append(region.region or "")
+    for setting, names in sorted(names_by_setting.items()):
+        print(f"Changed only in the {describe_regions(names)}: {setting}")
 
 
 def print_regions(regions: Sequence[RegionStatus]) -> None:

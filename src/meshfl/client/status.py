@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -60,6 +61,7 @@ class RegionStatus(Struct, frozen=True):
     state_counts: dict[str, int] = {}
     health: FleetHealth | None = None
     health_outdated: bool = False
+    changed_settings: dict[str, Any] = {}
 
 
 class FleetStatus(Struct, frozen=True):
@@ -197,6 +199,7 @@ def build_status(
             state_counts,
             fleet.health,
             is_outdated,
+            fleet.changed_settings,
         )
     waiting = list_waiting(groups_by_node)
     return FleetStatus(fleet, state_counts, activity, waiting, nodes, is_outdated, [region])
