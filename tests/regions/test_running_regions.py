@@ -156,12 +156,15 @@ def test_audit_names_a_region_without_a_capture(tmp_path):
         evaluate=False,
     )
     assert run_json("audit", "--state", state, capture)["status"] == "passed"
+    assert run_json("audit", fleet.path, capture)["status"] == "passed"
     next(capture.glob("r2-node-2-*")).unlink()
     result = run_command("audit", fleet.path, capture)
     assert result.exit_code == 2 and "of the region 'r2'" in result.output
     next(capture.glob("r2-node-3-*")).unlink()
     result = run_command("audit", fleet.path, capture, state / "node-0")
     assert result.exit_code == 2 and "the region 'r2'" in result.output
+    result = run_command("audit", fleet.path, capture)
+    assert result.exit_code == 2 and "whole regions" in result.output
 
 
 def test_up_applies_faults_in_every_region(tmp_path):

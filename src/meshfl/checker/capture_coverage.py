@@ -1,6 +1,6 @@
 """Finds the node processes and devices of an audited run whose messages are in no capture."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import groupby, pairwise
 from pathlib import Path
@@ -46,12 +46,15 @@ def is_wave_message(payload: bytes) -> bool:
 
 
 def list_missing_captures(
-    files: Sequence[Path], uncaptured_devices: Mapping[str, Collection[int]]
+    files: Sequence[Path],
+    uncaptured_devices: Mapping[str, Collection[int]],
+    count_silent_devices: Callable[[], int],
 ) -> list[str]:
     """Describe what the captures among `files` lack.
 
     `uncaptured_devices` holds, by the prefix of each region with a capture, the indexes that
-    received a wave message and are no source.
+    received a wave message and are no source. Only a history names the other regions. Without one,
+    `count_silent_devices` must find that every device of the fleet is a source.
     """
     descriptions = [
         f"{process.node}, started at Unix time {process.start_time:.0f} ({process.history_path})"
@@ -68,6 +71,10 @@ def list_missing_captures(
         names = dict.fromkeys(name for process in processes for name in process.region_names)
         missing = (name for name in names if Region(name).cluster_prefix not in uncaptured_devices)
         descriptions += (f"the region {name!r}" for name in missing)
+        if not (names or descriptions) and (silent_count := count_silent_devices()) > 0:
+            descriptions.append(
+                f"{silent_count:,} devices, which may be whole regions; pass the histories too"
+            )
     return descriptions
 
 

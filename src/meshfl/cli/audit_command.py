@@ -110,9 +110,27 @@ def search_inputs(
         .difference(*(sources.get(prefix, ()) for sources in source_sets))
         for prefix in set[str]().union(*target_sets)
     }
-    report.missing_captures = list_missing_captures(files, uncaptured_devices)
+    senders = {
+        (prefix, i) for sources in source_sets for prefix in sources for i in sources[prefix]
+    }
+    report.missing_captures = list_missing_captures(
+        files, uncaptured_devices, lambda: count_attached_devices(fleet_directory) - len(senders)
+    )
     report.update_status()
     return report
+
+
+def count_attached_devices(fleet_directory: Path) -> int:
+    """Count the devices on islands that are large enough to train."""
+    import numpy as np
+
+    from meshfl.protocol.records import WITNESS_COUNT
+    from meshfl.readings.components import label_components
+    from meshfl.readings.fleet import open_fleet
+
+    fleet = open_fleet(fleet_directory)
+    sizes = np.bincount(label_components(len(fleet.device_ids), fleet.links))
+    return int(sizes[sizes >= WITNESS_COUNT].sum())
 
 
 def search_files(
