@@ -69,7 +69,7 @@ def publish_weather(
         infos, errors = _query_gateways(directory, urls)
         issues = read_weather_file(path, _find_newest_forecast_times(list(infos.values())))
         registries = chain([state.registry], (read_registry(directory, n) for n in other_regions))
-        device_zones, adjacent_regions, node_regions = set(), {}, {}
+        device_zones, adjacent_regions, node_regions = set(), {}, dict[str, str]()
         for registry in registries:
             device_zones |= {spec.weather_zone for _, spec in iterate_specs(registry)}
             adjacent_regions[registry.region.name] = list_adjacent_regions(registry)
