@@ -1,7 +1,5 @@
 """Requests through one gateway for other regions, on real nodes."""
 
-import json
-
 import pytest
 
 from meshfl.client.node import FORWARDED_PATHS, NodeClient, NodeError
@@ -71,13 +69,10 @@ def test_one_gateway_operates_a_ring_of_regions_while_one_is_killed(create_towns
     wait_until(lambda: list_health_counts() == [4, 4, 4, 4])
     assert "all regions" in fleet.run_command("fleet", "set", "gossip_steps=2", *url)
     assert fleet.get_client(2).get_fleet().changed_settings == {"gossip_steps": 2}
-    assert (
-        len(json.loads(fleet.run_command("export", "--json", "-o", fleet.directory / "m", *url)))
-        == 4
-    )
+    assert len(run_json("export", "-o", fleet.directory / "m", *url, "--state", fleet.state)) == 4
     with pytest.raises(MeshflError, match="regions 'b', 'c & ü', 'd'"):
         fleet.run_command("forecast", "--all", "-o", fleet.directory / "all.csv", *url)
-    shown = json.loads(fleet.run_command("device", "show", far_town[3], "--json", *url))
+    shown = run_json("device", "show", far_town[3], *url, "--state", fleet.state)
     assert (shown["device_id"], shown["state"]) == (far_town[3], "training")
 
     # The first route to the far region leads through this one.

@@ -84,7 +84,7 @@ def test_regions_train_through_cuts_and_commands_name_the_unreachable_one(create
     fleet.run_command("export", "--cluster", "c-c1")
     fleet.run_command("export", "--region", "a")
 
-    result = json.loads(fleet.run_command("recover", "--region", "b", "--json"))
+    result = run_json("recover", "--region", "b", "--state", fleet.state)
     assert result["clusters"][0]["cluster_id"].startswith("b-g")
     fleet.start_node(1)
     fleet.wait_for_new_version(1)
