@@ -13,9 +13,11 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import (
     CertificateRevocation,
     DeviceReset,
+    EnrollmentRange,
     NodeContact,
     PolicyChange,
     RevocationBatch,
+    RevocationSet,
     build_enrollment_batch,
     list_chain_hashes,
     sign_change,
@@ -23,6 +25,7 @@ from meshfl.node.changes import (
 )
 from meshfl.node.transport.change_exchange import ChangeExchange
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
+from meshfl.protocol.index_gaps import encode_set
 from meshfl.protocol.policy import ResolveConflict
 from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import DeviceSpec
@@ -65,6 +68,16 @@ def test_a_discarded_revocation_spares_the_identities_that_the_kept_branch_creat
     assert (log.term, set(log.revoked_devices)) == (1, {2})
     assert log.is_key_revoked("node-2", 3) and log.is_key_revoked("node-9", 20)
     assert not log.is_key_revoked("node-9", 10)
+
+
+def test_a_key_stays_revoked_if_its_enrollment_range_is_discarded_too():
+    revocation = RevocationSet(0, encode_set([2, 9]), 30)
+    discarded = EnrollmentRange(0, 1, 9, 9, 20, b"a"), revocation
+    log = build_log(discarded, (EnrollmentRange(0, 1, 9, 9, 10, b"b"), RESOLUTION))
+    assert (log.term, set(log.revoked_devices)) == (1, {2})
+    assert log.is_key_revoked("node-2", 3, range(2, 3))
+    assert log.is_key_revoked("node-9", 20, range(9, 10))
+    assert not log.is_key_revoked("node-9", 10, range(9, 10))
 
 
 def test_a_discarded_replacement_keeps_the_old_key_revoked_and_without_a_vote():

@@ -163,7 +163,7 @@ class ChangeLog(ChangeChain):
         self._contested_indexes.update(map_incarnations(revoking_change))
         self._raise_contested_incarnations()
         if isinstance(revoking_change, RevocationSet):
-            grants = revoking_change.list_revoked_grants() & BitMap(range(limit))
+            grants = revoking_change.list_revoked_grants()
             self._branch_grants.append((grants, revoking_change.minimum_serial, fork_count))
         for change in split_change(revoking_change, NO_NODE):
             if isinstance(change, DeviceRevocation) and change.index < limit:
