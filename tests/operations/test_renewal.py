@@ -4,9 +4,11 @@ import shutil
 import signal
 import ssl
 import threading
+from unittest.mock import patch
 
 import pytest
 
+from meshfl.admin import renewal_delivery
 from meshfl.admin.authority import create_authority
 from meshfl.admin.registry import issue_certificate, open_operator_state
 from meshfl.client.certificates import CertificateDelivery, deliver_certificate
@@ -116,4 +118,31 @@ def test_a_resumed_delivery_skips_a_key_that_was_replaced_meanwhile(create_fleet
     shutil.rmtree(state / "node-3")
     run_device_command(state, "replace", device_id)
     result = run_renew(fleet, state, "--resume")
+    assert result.exit_code == 0 and "3 of 3" in result.output
+
+
+def test_absent_nodes_do_not_end_the_delivery_to_the_others(create_fleet, monkeypatch):
+    monkeypatch.setattr(renewal_delivery, "MAX_FAILURE_COUNT", 1)
+    monkeypatch.setattr(renewal_delivery, "MAX_HOLDER_ATTEMPTS", 1)
+    monkeypatch.setattr(renewal_delivery, "CONCURRENT_COUNT", 1)
+    fleet = create_fleet(5, 5)
+    fleet.start_all()
+    state = copy_state(fleet)
+    fleet.kill_nodes(0, 1)
+    fleet.wait_for_new_version(2, 3, 4)
+    result = run_command("device", "renew", "--state", state, "--url", fleet.get_entry(4).api_url)
+    assert result.exit_code == 2 and "3 of 5" in result.output
+    assert result.output.count("a neighbor holds it") == 2
+
+
+def test_a_delivery_skips_the_certificates_that_another_one_has_confirmed(create_fleet):
+    fleet = create_fleet(3, 3)
+    state = copy_state(fleet)
+    run_device_command(state, "renew")
+    fleet.start_all()
+    with open_operator_state(state) as operator:
+        records = renewal_delivery.list_pending_nodes(operator)
+    assert run_renew(fleet, state, "--resume").exit_code == 0
+    with patch.object(renewal_delivery, "list_pending_nodes", return_value=records):
+        result = run_renew(fleet, state, "--resume")
     assert result.exit_code == 0 and "3 of 3" in result.output

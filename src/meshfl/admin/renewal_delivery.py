@@ -11,7 +11,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cached_property, partial
-from itertools import chain, islice
+from http import HTTPStatus
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ from meshfl.admin.publishing import FleetChange
 from meshfl.admin.registry import NodeRecord, OperatorState
 from meshfl.client.certificates import CertificateDelivery, deliver_certificate
 from meshfl.client.node import NodeError
+from meshfl.errors import InputError
 from meshfl.node.config import OPERATOR_DIRECTORY, decode_file
 from meshfl.node.credentials import decode_certificate
 from meshfl.storage.files import write_file
@@ -31,6 +33,7 @@ PENDING_DIRECTORY = "renewals"
 # A delivery on radio takes several seconds, so these stay within the rate limit of the relays.
 CONCURRENT_COUNT = 4
 HOLDER_COUNT = 2
+# Absent neighbors count toward neither limit, since the proposer has answered for them.
 MAX_HOLDER_ATTEMPTS = 5
 # After this many nodes in a row that nobody took a certificate for, the mesh is down.
 MAX_FAILURE_COUNT = 16
@@ -61,11 +64,12 @@ def list_pending_nodes(state: OperatorState, node_names: Sequence[str] = ()) -> 
     records = []
     for record in (record for record in state.registry.nodes if record.entry.name in names):
         path = directory / f"{record.entry.name}.crt"
-        certificate = decode_certificate(_read_certificate(path))
-        if record.entry.device_count and certificate.key_serial == record.serial:
+        if (content := _read_certificate(path)) is None:
+            continue
+        if record.entry.device_count and decode_certificate(content).key_serial == record.serial:
             records.append(record)
         else:
-            path.unlink()
+            path.unlink(missing_ok=True)
     return records
 
 
@@ -96,6 +100,7 @@ class _RegionDelivery:
     def __init__(self, state: OperatorState, gateways: Sequence[Gateway], is_direct: bool) -> None:
         self._state, self._gateways, self._is_direct = state, gateways, is_direct
         self._failure_count = 0
+        self._absent_nodes: set[str] = set()
 
     @cached_property
     def _graph(self) -> MeshGraph:
@@ -106,17 +111,19 @@ class _RegionDelivery:
         if not self._gateways or self._failure_count >= MAX_FAILURE_COUNT:
             return Outcome(name, "no path to it was tried, because the mesh does not respond")
         path = _get_pending_directory(self._state.state_directory) / f"{name}.crt"
-        certificate = _read_certificate(path)
+        if (certificate := _read_certificate(path)) is None:
+            return Outcome(name)
         try:
             self._post_certificate(certificate, record)
         except NodeError as error:
             is_held = self._leave_with_neighbors(certificate, record)
-            self._failure_count = 0 if is_held else self._failure_count + 1
+            has_response = is_held or error.status == HTTPStatus.BAD_GATEWAY
+            self._failure_count = 0 if has_response else self._failure_count + 1
             return Outcome(name, error.cause, is_held)
         self._failure_count = 0
         # Another command may have renewed it again meanwhile.
         if _read_certificate(path) == certificate:
-            path.unlink()
+            path.unlink(missing_ok=True)
         return Outcome(name)
 
     def _post_certificate(self, certificate: bytes, target: NodeRecord) -> None:
@@ -128,6 +135,8 @@ class _RegionDelivery:
                 deliver_certificate(client, delivery)
                 return
             except NodeError as error:
+                if error.status == HTTPStatus.BAD_GATEWAY:
+                    self._absent_nodes.add(target.entry.name)
                 if number == len(clients) or (error.status and number > len(urls)):
                     raise
 
@@ -135,12 +144,15 @@ class _RegionDelivery:
         links, nodes = self._graph.links, self._state.registry.nodes
         own_links = links[np.isin(links, self._list_devices(record)).any(axis=1)]
         neighbors = (nodes[position] for position in np.unique(self._graph.device_nodes[own_links]))
-        holder_count = 0
-        for neighbor in islice((n for n in neighbors if n is not record), MAX_HOLDER_ATTEMPTS):
-            if holder_count < HOLDER_COUNT:
+        holder_count = attempt_count = 0
+        for neighbor in neighbors:
+            if holder_count == HOLDER_COUNT or attempt_count == MAX_HOLDER_ATTEMPTS:
+                break
+            if neighbor is not record and neighbor.entry.name not in self._absent_nodes:
                 with suppress(NodeError):
                     self._post_certificate(certificate, neighbor)
                     holder_count += 1
+                attempt_count += neighbor.entry.name not in self._absent_nodes
         return holder_count > 0
 
     def _list_devices(self, record: NodeRecord) -> list[int]:
@@ -152,5 +164,11 @@ def _get_pending_directory(state_directory: Path) -> Path:
     return state_directory / OPERATOR_DIRECTORY / PENDING_DIRECTORY
 
 
-def _read_certificate(path: Path) -> bytes:
-    return decode_file(path, lambda content: ssl.PEM_cert_to_DER_cert(content.decode()))
+def _read_certificate(path: Path) -> bytes | None:
+    """Return None if a concurrent delivery has removed the file."""
+    try:
+        return decode_file(path, lambda content: ssl.PEM_cert_to_DER_cert(content.decode()))
+    except InputError:
+        if path.exists():
+            raise
+        return None

@@ -239,6 +239,7 @@ OPERATIONS = (
         "Deliver a renewed certificate to any node; repeat the request while it answers 202",
         certificates.CertificateReceipt,
         request=certificates.CertificateDelivery,
+        errors={502: "The proposer reports the device as absent"},
     ),
     Operation("getMetrics", "/metrics", "Prometheus metrics", TEXT),
     Operation("getHealth", "/healthz", "Liveness", schema.Health),

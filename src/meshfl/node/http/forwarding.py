@@ -28,12 +28,16 @@ from meshfl.inspection.wire.messages import (
 )
 from meshfl.node.http.mesh_queries import FAILURE_REASONS, MeshQueries
 from meshfl.node.http.requests import BodyReader, build_error
+from meshfl.protocol.wire import NO_DEVICE
 
 
 async def forward_request(
     request: web.Request, queries: MeshQueries, body_reader: BodyReader
 ) -> web.Response:
-    """Return the other region's response, or 202 until it has arrived."""
+    """Return the other region's response, or 202 until it has arrived.
+
+    A device that the proposer reports as absent gives 502, and any other failure 504.
+    """
     route = request.query.getall(ROUTE_PARAMETER)
     target = request.rel_url.with_query(
         [p for p in request.query.items() if p[0] != ROUTE_PARAMETER]
@@ -55,8 +59,10 @@ async def relay_request(query: RegionRequest, queries: MeshQueries, target: str)
     if isinstance(result, RegionResponse):
         content_type = "application/json" if result.is_json else None
         return web.Response(status=result.status, body=result.body, content_type=content_type)
-    reason = FAILURE_REASONS[result.cause if isinstance(result, QueryFailure) else "no_route"]
-    raise web.HTTPGatewayTimeout(text=f"{target} is unreachable: {reason}")
+    cause = result.cause if isinstance(result, QueryFailure) else "no_route"
+    is_absent = query.device_index != NO_DEVICE and cause in ("absent", "unknown")
+    error_type = web.HTTPBadGateway if is_absent else web.HTTPGatewayTimeout
+    raise error_type(text=f"{target} is unreachable: {FAILURE_REASONS[cause]}")
 
 
 class ForwardedServer:
