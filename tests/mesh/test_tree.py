@@ -184,22 +184,25 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
         assert list_sent_bytes(simulation)[root] - sent_bytes < 20 * 150
 
 
-def measure_shortest_proposal():
-    """The links lose nothing, since each retry would move the ratio of two runs by 0.03."""
+def measure_shortest_proposal(is_lossless):
     plan = plan_fleet(200, 40, links=[(row, row + 1) for row in range(199)])
     profile = plan.options.profile
-    profile = replace(profile, radio=replace(profile.radio, frame_loss=0.0))
+    if is_lossless:
+        profile = replace(profile, radio=replace(profile.radio, frame_loss=0.0))
     with Simulation(replace(plan, options=replace(plan.options, profile=profile))) as simulation:
         run_to_round(simulation, 3)
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     return min(wave.duration_seconds for wave in waves if wave.kind == "propose")
 
 
-def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted(monkeypatch):
-    swept_seconds = measure_shortest_proposal()
+@pytest.mark.parametrize(("is_lossless", "max_ratio"), [(True, 0.63), (False, 0.65)])
+def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted(
+    monkeypatch, is_lossless, max_ratio
+):
+    swept_seconds = measure_shortest_proposal(is_lossless)
     monkeypatch.setattr("meshfl.device.tasks.sweep.MIN_SWEEP_HEIGHT", 200)
     # The sweep covers 62% of the line.
-    assert swept_seconds < 0.63 * measure_shortest_proposal()
+    assert swept_seconds < max_ratio * measure_shortest_proposal(is_lossless)
 
 
 def test_a_leaf_gets_its_model_in_the_packet_of_the_commit(monkeypatch):
