@@ -9,8 +9,10 @@ from pathlib import Path
 import pytest
 
 from meshfl.learning.calendar import clear_calendar_caches
+from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.records import open_model
 from meshfl.readings.buffer import load_buffer
+from meshfl.rounds.model_deltas import build_transfer
 from meshfl.synthetic.generator import generate_fleet
 from tests.learning.support import (
     START_SECONDS,
@@ -31,6 +33,16 @@ def test_a_model_is_shared_exactly_while_it_is_referenced():
     assert open_model(b"referenced model") is model
     reference = weakref.ref(model)
     del model
+    assert reference() is None
+
+
+def test_clearing_the_round_caches_frees_past_models():
+    base, model = open_model(b"a" * 64), open_model(b"a" * 63 + b"b")
+    build_transfer(model, base)
+    reference = weakref.ref(model)
+    del model
+    assert reference() is not None
+    ROUND_CACHES.clear()
     assert reference() is None
 
 

@@ -1,14 +1,13 @@
 """The records that may follow an epoch. No proposer creates another, and no acceptor accepts it."""
 
-from functools import lru_cache
-
 from msgspec.structs import replace
 
 from meshfl.consensus.majority import lacks_majority
+from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.records import ClusterEntry, Epoch
 
 
-@lru_cache(maxsize=64)
+@ROUND_CACHES.cache_results(64)
 def find_successor_error(head: Epoch, epoch: Epoch) -> str | None:
     """Return why `epoch` cannot follow `head`, if so. The devices of a process share the result."""
     record = epoch.record

@@ -1,14 +1,13 @@
 """Positions of forecast steps in the local day and week."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
-from typing import ParamSpec, TypeVar, cast
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.public_holidays import classify_days
+from meshfl.protocol.caches import CacheGroup
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.time_zones import get_offset_seconds, load_zone
 
@@ -21,9 +20,10 @@ DAY_TYPE_COUNT = 2
 # step at which some of its devices' readings end, and one for the fits in progress.
 CACHED_CALENDAR_COUNT = 12
 
-_Arguments = ParamSpec("_Arguments")
-_Result = TypeVar("_Result")
-_cache_clearers: list[Callable[[], None]] = []
+_CALENDAR_CACHES = CacheGroup()
+# Caches a calendar, or what is derived from one.
+cache_by_calendar = _CALENDAR_CACHES.cache_results(CACHED_CALENDAR_COUNT)
+clear_calendar_caches = _CALENDAR_CACHES.clear
 
 
 @dataclass(frozen=True, eq=False)
@@ -76,18 +76,6 @@ class Calendar:
 def count_slots(step_seconds: int) -> int:
     """Return the number of steps in a day, rounded up."""
     return -(-DAY_SECONDS // step_seconds)
-
-
-def cache_by_calendar(function: Callable[_Arguments, _Result]) -> Callable[_Arguments, _Result]:
-    """Cache a calendar, or what is derived from one, until clear_calendar_caches."""
-    cached_function = lru_cache(maxsize=CACHED_CALENDAR_COUNT)(function)
-    _cache_clearers.append(cached_function.cache_clear)
-    return cast(Callable[_Arguments, _Result], cached_function)
-
-
-def clear_calendar_caches() -> None:
-    for clear_cache in _cache_clearers:
-        clear_cache()
 
 
 @cache_by_calendar

@@ -7,6 +7,7 @@ import time
 from contextlib import closing
 
 from meshfl.learning.calendar import clear_calendar_caches
+from meshfl.protocol.caches import ROUND_CACHES
 
 # Up to this size, the 5 MB of temporary arrays of a fit exceed the state of all devices. A larger
 # node reuses them so often that it would only pay the page faults.
@@ -47,4 +48,5 @@ async def trim_heap_after_work() -> None:
         if time.process_time() >= cpu_deadline:
             # Each new reading brings a new calendar, and a small node reuses no old one.
             clear_calendar_caches()
+            ROUND_CACHES.clear()
             trim_heap()

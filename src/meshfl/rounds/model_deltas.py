@@ -5,12 +5,11 @@ header and the tensors that a round did not change. Unlike compression, it keeps
 searchable by `meshfl audit`.
 """
 
-from functools import lru_cache
-
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import ProtocolError
+from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.records import Model, open_model
 from meshfl.protocol.round_messages import ModelTransfer
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
@@ -21,7 +20,7 @@ BLOCK_BYTES = 8
 CACHED_DELTA_COUNT = 2 * MAX_CLUSTER_COUNT
 
 
-@lru_cache(maxsize=CACHED_DELTA_COUNT)
+@ROUND_CACHES.cache_results(CACHED_DELTA_COUNT)
 def build_transfer(model: Model, base: Model | None) -> ModelTransfer:
     """Return the shorter of the delta from `base` and the whole model."""
     if base is not None and len(base.data) == len(model.data):
@@ -33,7 +32,7 @@ def build_transfer(model: Model, base: Model | None) -> ModelTransfer:
     return ModelTransfer(model.data)
 
 
-@lru_cache(maxsize=CACHED_DELTA_COUNT)
+@ROUND_CACHES.cache_results(CACHED_DELTA_COUNT)
 def apply_delta(delta: bytes, base: Model) -> Model:
     """Raise ProtocolError if `delta` is malformed."""
     blocks, values = _split_blocks(base.data).copy(), np.frombuffer(delta, np.uint8)

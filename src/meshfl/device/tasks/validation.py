@@ -1,12 +1,12 @@
 """The task of the validation wave: fetch the models, store them, and score the own cluster's."""
 
-from functools import lru_cache
 from itertools import chain
 
 from meshfl.archive.wire.reports import Witness
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
 from meshfl.membership.membership import Membership
 from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult
+from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.records import Epoch, Version
@@ -17,7 +17,7 @@ from meshfl.rounds.models import ModelCache
 from meshfl.rounds.validation import merge_validation_results
 
 
-@lru_cache(maxsize=4 * MAX_CLUSTER_COUNT)
+@ROUND_CACHES.cache_results(4 * MAX_CLUSTER_COUNT)
 def _list_successors(
     epoch: Epoch, number_step: int, cluster_index: int, model_hashes: tuple[bytes, ...]
 ) -> tuple[Version, ...]:
