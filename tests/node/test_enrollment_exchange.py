@@ -45,6 +45,10 @@ def get_contact(index):
     return NodeContact(index + 1000, f"node-{index + 1000}", f"host:{index}", (index, index + 1))
 
 
+def get_holder(key):
+    return Holder(get_contact(abs(key)).number, abs(key))
+
+
 def sign_payload(payload):
     return bytes(72)
 
@@ -87,9 +91,7 @@ class Mesh:
 
     def start_blank(self, index, neighbors=()):
         log = ChangeLog(skip_verification, get_contact(index).name, None, range(index, index + 1))
-        self.exchanges[index] = EnrollmentExchange(
-            log.enrollments, MAX_DATAGRAM_BYTES, lambda key: Holder(get_contact(key).number, key)
-        )
+        self.exchanges[index] = EnrollmentExchange(log.enrollments, MAX_DATAGRAM_BYTES, get_holder)
         if self._has_tree:
             self.exchanges[index].is_tree_peer = partial(self._are_adjacent, index)
         if index in self.operator.bodies:
@@ -126,8 +128,8 @@ class Mesh:
         delivered = [item for item in sent * 2 if self._random.random() < 0.7]
         self._random.shuffle(delivered)
         for source, target, message in delivered:
-            exchange = self.exchanges[target]
             if target not in self.paused:
+                exchange = self.exchanges[target]
                 for signed_change in exchange.receive_message(source, message, self.now):
                     exchange.chain.add_change(signed_change)
         return bool(sent)
@@ -213,6 +215,42 @@ def test_a_peer_that_dies_before_its_receipt_is_no_holder(is_session_closed):
         mesh.remove_node(1)
     mesh.run_until_silent()
     assert mesh.list_holders(5) == [0, 2, 3]
+
+
+def test_a_holder_that_stops_with_two_sessions_stays_in_its_list():
+    mesh = Mesh([(0, 1), (0, 2), (0, 3)])
+    mesh.operator.enroll_devices({4: [3]})
+    mesh.post_changes(0, [4])
+    mesh.run_until_silent()
+    exchange, holder_list = mesh.exchanges[0], mesh.exchanges[0].store.get_list(4)
+    holder = holder_list.holders[1].device
+    # The key `-holder` is an older session with the same node.
+    exchange.add_peer(-holder)
+    mesh.open_session(0, holder)
+    mesh.paused = {-holder}
+    for _ in range(50):
+        mesh.run_step()
+    mesh.remove_node(holder)
+    exchange.remove_peer(-holder)
+    mesh.run_until_silent()
+    assert exchange.store.get_list(4) == holder_list
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_new_holder_restores_a_blank_one_that_only_it_reaches(seed):
+    mesh = Mesh([(0, 1), (0, 2)], seed)
+    mesh.operator.enroll_devices({4: [2]})
+    mesh.post_changes(0, [4])
+    mesh.run_until_silent()
+    mesh.remove_node(1)
+    mesh.remove_node(2)
+    mesh.start_blank(3, [0])
+    mesh.start_blank(2, [3])
+    mesh.run_until_silent()
+    mesh.operator.revoke_devices(1)
+    mesh.post_changes(0)
+    mesh.run_until_silent()
+    assert mesh.list_holders(4) == [0, 2, 3]
 
 
 def test_a_revocation_deletes_the_bodies_and_refuses_the_key():

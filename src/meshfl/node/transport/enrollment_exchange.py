@@ -12,7 +12,7 @@ A session has one *delivery* outstanding, an `Offer`, a `Search` or a `SearchRes
 until the `Receipt` arrives. Nothing is sent once all are acknowledged.
 """
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -194,11 +194,14 @@ class EnrollmentExchange(ChangeExchange[PeerKey]):
         if self._sessions.get(node) != key:
             return
         del self._sessions[node]
-        if state and state.has_offers:
+        if has_offers := bool(state and state.has_offers):
             self._lost_nodes.add(node)
         for other, peer in reversed(self.peers.items()):
             if peer.visible_count is None and self._get_holder(other).node == node:
-                self._select_session(other)
+                # A node that stops closes its sessions in turn, and could answer no new offer.
+                self._sessions[node] = other
+                if has_offers:
+                    self._select_session(other)
                 return
 
     def _is_usable(self, holder: Holder) -> bool:
@@ -237,17 +240,24 @@ class EnrollmentExchange(ChangeExchange[PeerKey]):
         source: Holder | None = None,
     ) -> None:
         if self.store.own in new.holders and (source is None or self.store.own in old.holders):
-            for holder in {*old.holders, *new.holders} - {source}:
-                if holder.node in self._sessions:
-                    self._get_state(self._sessions[holder.node]).unsent_lists |= indexes
+            self._offer_list(indexes, {*old.holders, *new.holders} - {source})
         self.store.replace_list(indexes, new)
+
+    def _offer_list(self, indexes: AbstractBitMap, holders: Iterable[Holder]) -> None:
+        for holder in holders:
+            if holder.node in self._sessions:
+                self._get_state(self._sessions[holder.node]).unsent_lists |= indexes
 
     def _receive_offer(self, source: Holder, offer: Offer) -> BitMap:
         """Return the device indexes of the bodies that the peer must still send."""
         store, offered = self.store, offer.holder_list
         if len(listed := BitMap(decode_set(offer.indexes))) > self._free_bytes:
             raise ProtocolError(f"an offer lists over {self._free_bytes} enrollments")
+        previous_indexes = store.indexes.copy()
         indexes = listed | BitMap(store.add_body(body, offered) for body in offer.bodies)
+        # The author of version 1 has a session with each holder. That of a later one may not.
+        if offered.version > 1 and store.own in offered.holders:
+            self._offer_list(store.indexes - previous_indexes, {*offered.holders} - {source})
         for holder_list, group in list(store.groups.items()):
             if not (shared := group & indexes) or holder_list == offered:
                 continue
