@@ -30,7 +30,7 @@ def run_add(device_ids: DevicesArgument, state: StateOption, urls: UrlOption = N
         for device_id, entry in moved_devices.items():
             print(f"{device_id} leaves its small island's region for {first!r}, on {entry.name}.")
             if entry.device_count == 1:
-                print(f"Start it with: meshfl node {shlex.quote(entry.config)}")
+                print(f"Stop its former node, then run: meshfl node {shlex.quote(entry.config)}")
         if moved_devices:
             typer.echo(
                 "warning: readings that were posted to these devices stay in their former data "

@@ -113,6 +113,8 @@ def _join_healths(healths: list[FleetHealth]) -> FleetHealth:
             values[name] = dict(totals)
         else:
             values[name] = list(chain(*column)) if isinstance(first, list) else sum(column)
+    # The regions on both sides of a border may have refused one node.
+    values["revoked_peers"] = sorted(set(values["revoked_peers"]))
     values["worst_devices"].sort(
         key=lambda device: (device.state == "training", -device.lag_rounds)
     )
