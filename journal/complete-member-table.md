@@ -58,3 +58,24 @@ takes 87 s, since relays forward both packet by packet.
 them as learners, so they serve at once. The fault injector's `after_recovery` had taken a serving device for a voter, and now reads the roster.
 
 **Tests.** `tests/simulator/test_partition_counts.py`, `tests/simulator/test_member_table.py` and `fault_campaign.py --defer-count`.
+
+## At 400,000 devices
+
+**Imperfect radio, surveyed, one log** (simulated at 52f4e225, one run). The first versions were saved at 422 s, and the time to model was 452 s. Release 0.4.0 took 3,060 s without a
+survey: 34 minutes to its first epoch, of which 19 were repeated choice waves. The second round, with the table, had not ended at 738 s, when the run was stopped; its figures were read
+from the running process. **The table costs more than the 100 to 200 s that were expected.** It also slows the simulator: about 110 packets per device, at a third of real time on 16
+contended workers, and 67 GB. Each simulated device joins and decodes its own copy, and 19% of a worker's samples deflate parts that are already deflated.
+
+**Real nodes** (measured, 32 nodes, seed 313, 8 rounds, three alternating runs each). These include the other changes between the two commits, such as live accuracy and peaks.
+
+| | b5206e69 | c1fa37ba |
+|---|---|---|
+| First versions saved | 15.7, 13.4, 13.8 s | 12.4, 12.4, 12.4 s |
+| Time to model | 17.3, 14.7, 15.2 s | 14.7, 14.6, 14.6 s |
+| Round, p50 | 5.1, 4.3, 4.3 s | 4.9, 4.8, 4.8 s |
+| Round with a kill | 9.4, 9.0, 9.7 s | 10.6, 10.5, 11.0 s |
+| CPU per device and round | 231, 221, 221 µs | 251, 259, 242 µs |
+| Bytes per device and round | 19.2, 21.7, 23.2 kB | 17.1, 16.9, 17.0 kB |
+
+The choice wave's 1.4 s are gone, but over half of that is lost again: serving follows the commit by 2.2 s instead of 1.4 s. The commit notice probably competes with the next collect
+wave, which now counts the members. The higher CPU time per round is not traced. In the round with the kill, the first collect wave is lost, and a census of 2 to 3 s precedes the second.

@@ -86,6 +86,7 @@ device sent in an interval. The runs of 4,000 devices predate the exchange betwe
 
 Regions have the shortest rounds in all three, but the least loaded busiest device in only one: each region's root still receives a sum per group from each child, and there are more
 roots to be the worst. So the modes stay. In both of them, 2 of the 12,000 devices were 4 rounds behind at one sample.
+That cause was not traced. The same `cluster-parents` run at 68cf6f22 had no such device; `cluster-aggregators` was not repeated.
 
 ## Imperfect radio
 

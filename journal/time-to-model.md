@@ -290,3 +290,8 @@ The cause is the proposal's `marker_list`, which holds the restarted devices' no
 In `experiments/epoch_cost.py lan DEVICES 0`, the last three proposals' lists had 101 to 211 bytes at 6,000 devices, and 715 to 1,264 at 24,000
 (simulated). No other field of the proposal grew, and the bytes per device-epoch rose by about as much, from 1,258 to 2,075. That is about 17 kB
 at 400,000 devices (computed). Sending each subtree only its own part of the list was not tried here.
+
+## Recorded holders against 0.4.0
+
+Three alternating runs with seed 227 gave e62e2187 a time to model of 16.1 s (15.5 to 16.4), against 16.8 s (15.4 to 17.7) for 0.4.0: no gain. The round with a kill took 7.6 s against 7.9 s.
+[The cold start without a choice wave](complete-member-table.md#at-400000-devices) has the next figures.
