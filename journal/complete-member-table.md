@@ -32,6 +32,10 @@ their choices. `membership/` lost about 200 lines, net of the 65 of the first co
 
 - A cut before the first count leaves the cluster to its connected devices, even if they are its minority. The same was true before the choice wave,
   which ended one epoch earlier, or two above 8,192 devices. The fleet's quorum still prevents a fork.
+  With 17 of 23 devices stopped at the commit of epoch 1, b5206e69 paused their cluster, and without the wave the other 6 train it (simulated).
+  So fleets of up to 8,192 devices on stream links keep the wave, which is cheap there.
+- Two other remedies were not built. Choices in the votes for epoch 1 would be incomplete, since a propose wave ends at its quorum. Keeping the estimate while
+  devices are silent would pause connected majorities: with 2,000 devices and 30% of the signatures between groups, it was 30 for a cluster of 21, and 4 for one of 8.
 - The table crosses every link once: 2.8 kB at 12,500 devices and 12.6 kB at 60,000, or about 84 kB at 400,000 (computed). At 60,000, that round took
   102 s instead of about 65 s. A mean over the first rounds now includes these bytes.
 - After an upgrade from 0.3.0 in the very epoch of a repartition, devices that missed its survey keep a count high while they stay silent.

@@ -143,8 +143,7 @@ def test_a_cluster_that_regains_its_majority_does_not_wait_for_the_interval(monk
         isolated = {i for i, status in statuses.items() if status.serving.cluster_id == cluster_id}
         drop_packets(monkeypatch, lambda link: len(link & isolated) == 1)
         simulation.run_for(1100)
-        paused_round, newest_round = sorted(list_served_rounds(simulation))
-        assert paused_round == 3 < newest_round
+        assert list_served_rounds(simulation) == {3, 4}
         monkeypatch.undo()
         wait_until_served(simulation, 4, 400)
 

@@ -167,8 +167,7 @@ def test_only_a_blank_replica_pulls_and_each_version_arrives_once(received_messa
             }
             rounds = [a.version.round for reply in replies.values() for a in reply.versions]
             expected_rounds = [*range(1, 9)] if node in replica_nodes else []
-            # Round 0 answers a proposer's search for a model by its hash.
-            assert [number for number in rounds if 0 < number < 9] == expected_rounds
+            assert [number for number in rounds if number < 9] == expected_rounds
 
 
 @pytest.mark.parametrize("seed", [0, 12])

@@ -195,5 +195,6 @@ def test_the_minority_check_finds_an_estimate_that_is_too_low(monkeypatch):
         pairs = zip(entries, head.record.clusters, strict=True)
         return tuple(structs.replace(e, member_count=old.member_count) for e, old in pairs), table
 
+    defer_first_count(monkeypatch.setattr)
     monkeypatch.setattr("meshfl.membership.planner.plan_first_members", keep_estimates)
     assert find_violations_with_partial_drift().keys() == {"undercount"}

@@ -27,6 +27,8 @@ from tests.support.simulated_fleet import (
 
 @pytest.fixture(params=[False, True], autouse=True)
 def is_deferred(request, monkeypatch):
+    """As on field links, the first partition has no choice wave."""
+    monkeypatch.setattr("meshfl.membership.planner.has_first_choice_wave", lambda *_: False)
     if request.param:
         defer_first_count(monkeypatch.setattr)
     return request.param

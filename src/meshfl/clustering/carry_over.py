@@ -80,6 +80,8 @@ def list_successors(
     previous: bytes, partition: bytes, locked_ids: Collection[str] = ()
 ) -> list[int]:
     """Return, for each cluster of `previous`, the index of the one that gets its silent members."""
+    if not previous:
+        return []
     old, numbers = decode_record(previous), decode_record(partition).cluster_numbers
     return [
         numbers.index(number)

@@ -51,7 +51,7 @@ class ChoiceDriver:
         self._on_restart = on_restart
         self._choices = Votes()
         self._retry_count = 0
-        self._may_correct = True
+        self._may_correct = bool(self._head.partition)
 
     def start_wave(self) -> None:
         roster = self._record.roster

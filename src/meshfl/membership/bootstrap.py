@@ -1,4 +1,4 @@
-"""A fleet's first partition, whose devices are counted by a collect wave instead of a choice wave.
+"""A large or radio fleet's first partition, which a collect wave counts instead of a choice wave.
 
 No count is too low, since a SELF_ASSIGNED device is a member of no count. For example, epoch 1 has
 100 such devices and estimated counts. They train, and 90 ask to join with their votes. Epoch 2 has
@@ -15,6 +15,15 @@ from meshfl.membership.membership import is_count_deferred
 from meshfl.membership.table_updates import select_labeled, update_table
 from meshfl.protocol.member_table import SELF_ASSIGNED
 from meshfl.protocol.records import ClusterEntry, Epoch, Version, encode_indexes
+
+
+def has_first_choice_wave(head: Epoch, has_field_links: bool) -> bool:
+    """Return whether a choice wave counts the first partition, which then needs no estimates.
+
+    Only then does a member that is cut off after epoch 1 count toward its cluster's majority. On
+    field links, or in a large fleet, the wave would delay the first models too much.
+    """
+    return not (has_field_links or is_count_deferred(head))
 
 
 def add_first_partition(

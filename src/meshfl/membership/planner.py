@@ -22,7 +22,11 @@ from meshfl.clustering.partition import (
 from meshfl.clustering.renewal import plan_renewal
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally
-from meshfl.membership.bootstrap import add_first_partition, plan_first_members
+from meshfl.membership.bootstrap import (
+    add_first_partition,
+    has_first_choice_wave,
+    plan_first_members,
+)
 from meshfl.membership.choices import decode_vote_sets
 from meshfl.membership.drift import DriftMonitor, is_too_small, may_repartition
 from meshfl.membership.locks import Lock, get_lock, select_locked_ids, select_omitted_ids
@@ -54,7 +58,8 @@ class MembershipPlan(NamedTuple):
 
 
 class MembershipPlanner:
-    def __init__(self, region_prefix: str = "") -> None:
+    def __init__(self, region_prefix: str = "", has_field_links: bool = False) -> None:
+        self._has_field_links = has_field_links
         self._region_prefix = region_prefix
         self._drift = DriftMonitor()
 
@@ -75,7 +80,7 @@ class MembershipPlanner:
         if partition is None:
             return MembershipPlan(record, None)
         partition = set_estimate_epoch(partition, head.number)
-        if head.partition:
+        if head.partition or has_first_choice_wave(head, self._has_field_links):
             return MembershipPlan(record, partition)
         surveyed, missing_count = inputs.tally.present, get_survey(inputs.answer).missing_count
         first = add_first_partition(record, head, partition, surveyed, missing_count)
