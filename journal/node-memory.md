@@ -68,3 +68,18 @@ would lower the resident size without freeing anything that the kernel cannot al
 
 At horizon 192 with holidays, tracemalloc found 22 MB in imported code and 1.3 MB in the generator's weather and noise tables, which a node of one generated device used once.
 Freeing them lowered the peak after 18 rounds from 101.2 to 99.1 MB. A node that reads files never had them. Compiled bytecode changed nothing, and `holidays` takes 2.6 MB.
+
+## With weather, peaks and live accuracy
+
+With all three, a node peaked at 98.7 MB at horizon 96 and at 103.0 MB at 192 with holidays, after 18 rounds. The proposer has 1 MB more than the others. One run each:
+
+| Change | Gain by itself |
+|---|---|
+| aiohttp's server is imported without the package's `__init__`, and so without its client | 1.8 MB of imports |
+| The system's table of media types is not read | 0.5 MB of imports |
+| No call of `np.median`, `np.nanquantile` or plain `np.unique` on a node's usual paths, since they import `numpy.ma` | 1.4 MB of imports |
+| A one-device node maps arrays from 64 kB on | 0.7 MB of the peak |
+| A small node clears `ROUND_CACHES` when it trims its heap. They held 288 epochs and 128 models | 2.2 MB of the peak after 600 rounds |
+
+The first four gave 95.6 and 99.4 MB after 18 rounds, but 101.0 and 106.1 MB after 1,200. The last one lowered the former to 98.8 MB; the latter was not measured again.
+No gain: `PYTHONMALLOC=malloc` (2 MB worse), one arena, and no debug ranges. Imported code still takes 19 MB, and `holidays` 2 MB.

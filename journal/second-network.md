@@ -22,6 +22,9 @@ its inputs: a real load leaves partial steps between its levels, varies, and is 
 No test began to fail. The 10 kW keep a charger with a standby load of 5 W from counting as a fault. The price is a load of over 300 kW that is exactly constant, switches only
 at the bounds of steps and has a standby load of under 3%: it is not forecast. Removing the codes from training without a condition delayed a new sensor's first signature.
 
+That price was too high: the rounding makes a load with 0.1% of noise exact, so a pump of 630 kW or a battery on a timer had an overload probability of 0. Comparing unrounded readings would
+let posted guesses reveal them. A code must now be 999, or at least 3,000 kW; other levels follow the rule for varying values. A steady load of 3 MW or more is still taken for a code.
+
 ## The second network
 
 `experiments/second_network.patch` applies to commit 8c234705. Its changes were trained together, so their single gains are unknown:
@@ -61,7 +64,18 @@ A likely cause is that an example's weight is the inverse square of its usual er
 | **The same, with 30% more weight on underestimates in the adapter's gradient** | -3.0% / -3.2% |
 
 That weight leaves the median's error as it was. It gained less on the final meters, at most 1.4 points and nothing for single households. It also raises the mean of loads with wide
-symmetric errors: the substations' day-ahead total went from +4.8% to +6.6% in the protocol. A weight that follows the quantiles' skew would avoid that, and was not tried.
+symmetric errors: the substations' day-ahead total went from +4.8% to +6.6% in the protocol.
+
+`experiments/long_tail_weight.patch` applies the weight toward the quantiles' longer tail instead. The table has the day-ahead totals after 200 rounds of the protocol, in one run each.
+
+| Weight | Substations | Households | Another build of the mixed fleet |
+|---|---|---|---|
+| None | +3.0% | Not measured; 1.6 points below the next row when 66 train as one cluster | +2.8% |
+| **On underestimates** | +6.6% | -5.4% | +5.8% |
+| Toward the longer tail | +2.4% | -6.7% | +4.5% |
+
+The patch only moves the missed target from the substations to the households, so it was not adopted. The mixed fleet's total is mostly that of its 9 substations, and is +5.9% without any cluster.
+The manual's +13% did not recur on this build, whose homes have a fixed UTC offset; the cause of the difference is unknown.
 
 With the second network, 2.5 times the adapter's rate, or 4 times its steps, changed no fleet's MAE by more than 0.4% for the better,
 and some by 2% for the worse. So more training is not what clusters lack in order to gain over one model.

@@ -42,3 +42,9 @@ All figures are the MAE of the median over that without weather, at 4 / 96 leads
 
 The manual has the final figures, from new seeds. The constants were chosen on the same sites, and the substations' source does not say whether its weather is measured or forecast, so
 the gain with a real feed is unverified. 100 households with the weather of another continent stayed at 1.000.
+
+## Wrong units
+
+A unit that is wrong throughout does no harm, since the device learns it: Fahrenheit gave 0.83 of the error without weather on six generated solar sites, and Celsius 0.85.
+After a correct history, one issue in Fahrenheit gave 1.17, and one without irradiance, as kW/m² is after rounding, 1.43. The file's reader now refuses kW/m², and a device ignores
+temperatures that are 20 K above its history. The check is one-sided, so that a cold spell still counts. Zeros for missing irradiance look like a dark day, and stay a known issue.
