@@ -406,3 +406,38 @@ training samples (all fleets were smaller than the default sample), clock skew, 
 
 The undercount has since been [replaced by an upper bound](member-counts.md). The check on separate machines has not been
 repeated with that, or with the new search for absent neighbors.
+
+## After recorded holders and replicas
+
+Checked by someone who wrote none of the code, with a load client and a checker outside this repository. Local processes shared 3 saturated cores with other fleets.
+The 33 kinds of fault and operator action included blackouts, one-way cuts, blank, old, corrupt, slow and full disks, churn, revocations and rollbacks; clock skew occurred only on `stream`.
+Each run also replaced every disk in turn, as soon as all nodes were ready. `meshfl verify` passed after each.
+
+| Run | Commit | Transport | Devices / nodes at the start | Episodes | Requests | Saved versions | Failed checks |
+|---|---|---|---|---|---|---|---|
+| 29 | 21a206bb | `stream` | 30 / 6 | 27 | 72,030 | 2,530 | None |
+| 30 | 21a206bb | `dtls` | 20 / 5 | 23 | 58,183 | 958 | Ready within 60 s, 1 of 25 |
+| 31 | 10549c53 | `stream` | 30 / 6 | 18 | 49,995 | 2,213 | Three witnesses are listed, 1 of 66,272 |
+| 32 | 10549c53 | `dtls` | 20 / 5 | 17 | 38,877 | 816 | Ready within 60 s, 1 of 18 |
+
+No version or acknowledged reading on a surviving disk was lost, no chain forked, and no served version fell.
+
+**"A ready witness lists its version" was replaced,** since only replicas are refilled. Two seeded bugs test its successors.
+
+| Rule | Checks, all passed | Failures if a replica is ready before its pull ends | If it never pulls either |
+|---|---|---|---|
+| While all nodes are ready, each version is on 2 nodes | 87,107 | 8 of 1,332 | 146 of 477 |
+| It is on 3 nodes | 87,107 | 187 of 1,332 | 224 of 477 |
+| Replacing 23 disks, one at a time, loses none | 10,348 | 0 | 76 of 445 |
+| A holder that kept its disk lists the version | 132,697 | 0 | 0 |
+
+**Both late readiness checks are the pull's budget, not a stall.** Each followed a blank disk, with over 800 kB of models to pull, and all devices served meanwhile.
+Run 30's fleet was then restarted, and that disk was replaced twice more. Its listing grew by a steady 15 versions a second, including new ones, and it was ready after 76 s.
+With 10 times `FIELD_BUDGET_BYTES`, it was ready after 18 s. The manual states that rate, so neither the system nor the check's limit was changed.
+
+**Run 31 found a wrong listing, which is not fixed.** After a corruption of its store, a node listed one of its own devices as a version's only holder, although the record names three others.
+`ChainIndex` indexes a salvaged store again, and treats a version without its row of holders as one of release 0.4. The model was intact, and the 6 other nodes listed the right holders.
+
+**Under 5% churn, 2 of 300 epochs of 800 devices skipped a cluster** at 21a206bb, on the same cores. That history was not kept. Two further runs skipped none in their first 237 and 166 epochs, and
+7 in the next 102, once two more fleets had started on those cores. Each of the 7 followed a collect wave that timed out or a tree that had lost a whole node, and the logs show peers that were silent beyond their timeout.
+That points to starvation; a run on idle cores was not made.

@@ -91,7 +91,7 @@ A tester who did not write the change recorded clients' requests while real node
 | dtls | 28 | 26,097 | 1,294 |
 
 No model was lost, no chain forked, and no candidate was listed as saved. Nor did 348 simulated schedules or 6 real fleets whose disks were all replaced show any of these.
-**The checker still fails on two rules:**
+**The checker failed on two rules,** which [a later check](promise-check.md#after-recorded-holders-and-replicas) followed up:
 
 - "A ready witness lists its version" fails 9,321 times, each after that node lost its disk. A blank holder that is no replica is not refilled, by design. At every audit, each
   version was on at least 3 nodes. The rule needs a replacement that counts copies.
