@@ -440,4 +440,4 @@ With 10 times `FIELD_BUDGET_BYTES`, it was ready after 18 s. The manual states t
 
 **Under 5% churn, 2 of 300 epochs of 800 devices skipped a cluster** at 21a206bb, on the same cores. That history was not kept. Two further runs skipped none in their first 237 and 166 epochs, and
 7 in the next 102, once two more fleets had started on those cores. Each of the 7 followed a collect wave that timed out or a tree that had lost a whole node, and the logs show peers that were silent beyond their timeout.
-That points to starvation; a run on idle cores was not made.
+That points to starvation, but does not prove it for the first run.
