@@ -75,6 +75,8 @@ class ConnectionListener(Protocol):
 
     def receive_frame(self, connection: "Connection", kind: FrameKind, payload: bytes) -> None: ...
 
+    def record_refusal(self, reason: str) -> None: ...
+
     def remove_connection(self, connection: "Connection") -> None: ...
 
 
@@ -162,6 +164,9 @@ class Connection(asyncio.Protocol):
 
     def refuse_peer(self, reason: str) -> None:
         """Ignore further input, and close the connection once queued frames are sent."""
+        if not self.is_refused:
+            # The close waits for the peer, so it can come long after the status names the cause.
+            self._listener.record_refusal(reason)
         self.is_open, self.is_refused, self.close_reason = False, True, reason
         self._transport.close()
 

@@ -231,8 +231,6 @@ class StreamTransport(Transport):
             raise ProtocolError(f"unexpected {kind.name} frame")
 
     def remove_connection(self, connection: Connection) -> None:
-        if connection.is_refused:
-            self.record_refusal(connection.close_reason)
         if connection not in self._connections:
             return
         self._connections.remove(connection)
