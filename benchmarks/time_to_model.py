@@ -17,7 +17,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.node_probes import ForecastProbe, ResourceSampler, draw_uniform_targets
+from benchmarks.runtime.node_probes import ForecastProbe, ResourceSampler, draw_uniform_targets
 from meshfl.admin.settings import get_run_defaults, parse_assignments
 from meshfl.checker.verify import verify_histories
 from meshfl.errors import MeshflError

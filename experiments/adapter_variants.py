@@ -17,7 +17,12 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.forecast_accuracy import TRAIN_FRACTION, find_grown_rows, load_workload, train_round
+from benchmarks.forecasting.forecast_accuracy import (
+    TRAIN_FRACTION,
+    find_grown_rows,
+    load_workload,
+    train_round,
+)
 from meshfl.learning.adaptation import basis, objectives
 from meshfl.learning.adaptation.adapter import LAYER_NAMES, LayerBasis, join_bias
 from meshfl.learning.adaptation.examples import ExampleSampler

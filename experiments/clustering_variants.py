@@ -23,8 +23,8 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.cluster_ablation import draw_random_fleet
-from benchmarks.cluster_pipeline import cluster_devices, score_clusters
+from benchmarks.clustering.cluster_ablation import draw_random_fleet
+from benchmarks.clustering.cluster_pipeline import cluster_devices, score_clusters
 from meshfl.clustering import grouping, parameters
 from meshfl.clustering.coarsening import contract_supernodes
 from meshfl.clustering.encoding import decode_signatures

@@ -2,7 +2,7 @@
 
     taskset -c 0-7 python experiments/compiled_perceptron.py --devices 10000 --nodes 8
 
-It takes the options of benchmarks/peer_throughput.py, and first checks both kernels against each
+It takes the options of peer_throughput.py, and first checks both kernels against each
 other. See journal/time-to-model.md.
 """
 
@@ -18,8 +18,8 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks import peer_throughput
-from benchmarks.peer_workload import LEARNING_RATE, MINIBATCH_COUNT, STEP_COUNT, PeerWorkload
+from benchmarks.peers import peer_throughput
+from benchmarks.peers.peer_workload import LEARNING_RATE, MINIBATCH_COUNT, STEP_COUNT, PeerWorkload
 from meshfl.learning.codec import decode_update
 from meshfl.learning.model import flatten_parameters
 from meshfl.protocol.settings import DeviceSpec, FleetSettings

@@ -17,8 +17,13 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.cluster_pipeline import build_tree, cluster_devices
-from benchmarks.forecast_accuracy import find_grown_rows, list_served, load_workload, train_round
+from benchmarks.clustering.cluster_pipeline import build_tree, cluster_devices
+from benchmarks.forecasting.forecast_accuracy import (
+    find_grown_rows,
+    list_served,
+    load_workload,
+    train_round,
+)
 from meshfl.clustering import parameters
 from meshfl.clustering.encoding import decode_signatures
 from meshfl.readings.fleet import open_fleet

@@ -12,7 +12,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.long_run import ContinuityObserver
 from meshfl.checker.verify import verify_entries
 from meshfl.cli.main import GC_THRESHOLD
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
@@ -20,6 +19,7 @@ from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
 from meshfl.synthetic import geometry
+from verification.long_run import ContinuityObserver
 
 
 def main(seed, round_count, churn_per_hour):

@@ -22,8 +22,8 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks import cluster_pipeline as pipeline
-from benchmarks import cluster_radio as radio
+from benchmarks.clustering import cluster_pipeline as pipeline
+from benchmarks.clustering import cluster_radio as radio
 from meshfl.clustering.encoding import RESOLUTION, SIGNATURE_BYTES, decode_signatures
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.synthetic.generator import SCENARIOS, generate_fleet

@@ -2,7 +2,7 @@
 
     python experiments/grouping_variants.py [--first-seed 3000] [--seeds 150]
 
-The options and the output are those of benchmarks/cluster_ablation.py.
+The options and the output are those of benchmarks/clustering/cluster_ablation.py.
 """
 
 import sys
@@ -12,7 +12,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks import cluster_ablation
+from benchmarks.clustering import cluster_ablation
 from meshfl.clustering.agglomeration import join_inseparable_parts
 from meshfl.clustering.encoding import BLOCK_SIZES
 from meshfl.clustering.separation import measure_separations

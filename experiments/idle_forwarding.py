@@ -1,4 +1,4 @@
-"""Run benchmarks/radio.py with one rule for all partial answers. See journal/partial-answers.md.
+"""Run fleet_rounds.py with one rule for all partial answers. See journal/partial-answers.md.
 
 A relay forwards everything that it holds once its uplink is idle and it holds the votes of SHARE of
 its subtree. This replaces vote batches, survey batches, the sweep and pipelined sums.
@@ -13,7 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks import radio
+from benchmarks.radio import fleet_rounds as radio
 from meshfl.device.tasks import sweep
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.voting import VotingTask

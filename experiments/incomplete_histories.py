@@ -2,7 +2,7 @@
 
     python experiments/incomplete_histories.py [--first-seed 1000] [--seeds 40]
 
-The fleets are those of benchmarks/cluster_changes.py.
+The fleets are those of benchmarks/clustering/cluster_changes.py.
 """
 
 import argparse
@@ -15,8 +15,12 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.cluster_changes import DEFAULT_SCENARIOS, draw_fleet
-from benchmarks.cluster_pipeline import assign_devices, run_convergecast, score_assigned_devices
+from benchmarks.clustering.cluster_changes import DEFAULT_SCENARIOS, draw_fleet
+from benchmarks.clustering.cluster_pipeline import (
+    assign_devices,
+    run_convergecast,
+    score_assigned_devices,
+)
 from meshfl.clustering import encoding
 from meshfl.clustering.parameters import MAX_EXCESS_IMBALANCE
 from meshfl.clustering.partition import decode_partition, plan_partition

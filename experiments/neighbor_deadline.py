@@ -1,7 +1,7 @@
 #!/usr/bin/env python
 """The `meshfl` command with a deadline per awaited neighbor. See journal/stragglers.md.
 
-python benchmarks/version_gaps.py --meshfl experiments/neighbor_deadline.py
+python benchmarks/runtime/version_gaps.py --meshfl experiments/neighbor_deadline.py
 
 A relay stops waiting for a child on another node once that takes MARGIN times its longest recent
 reply time in such a wave. The child's subtree then misses the wave.

@@ -16,7 +16,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.forecast_accuracy import (
+from benchmarks.forecasting.forecast_accuracy import (
     TRAIN_FRACTION,
     find_clusters,
     find_grown_rows,

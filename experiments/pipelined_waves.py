@@ -2,7 +2,7 @@
 
 python experiments/pipelined_waves.py --devices 400000
 
-For the whole protocol: python benchmarks/radio.py --set pipelined_waves=false
+For the whole protocol: python benchmarks/radio/fleet_rounds.py --set pipelined_waves=false
 """
 
 import sys

@@ -1,4 +1,4 @@
-"""Run benchmarks/radio.py with one mechanism of the tree changed. See journal/radio-rounds.md.
+"""Run fleet_rounds.py with one mechanism of the tree changed. See journal/radio-rounds.md.
 
 python experiments/radio_variants.py flat-tree --devices 2000 --degree 200 --intervals 0
 """
@@ -12,7 +12,7 @@ from unittest.mock import patch
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 
-from benchmarks import radio
+from benchmarks.radio import fleet_rounds as radio
 from benchmarks.radio_field.run import plan_without_uplinks
 
 # The values of attributes under meshfl.

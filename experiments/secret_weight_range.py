@@ -10,7 +10,12 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.forecast_accuracy import find_clusters, list_served, load_workload, train_round
+from benchmarks.forecasting.forecast_accuracy import (
+    find_clusters,
+    list_served,
+    load_workload,
+    train_round,
+)
 from experiments.reconstruct_readings import decode_differences, observe_round
 from meshfl.learning import segment, window
 from meshfl.readings.fleet import open_fleet

@@ -16,8 +16,8 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.cluster_pipeline import build_adjacency
-from benchmarks.forecast_accuracy import find_clusters, load_workload, train_round
+from benchmarks.clustering.cluster_pipeline import build_adjacency
+from benchmarks.forecasting.forecast_accuracy import find_clusters, load_workload, train_round
 from meshfl.learning.codec import decode_update
 from meshfl.readings.fleet import open_fleet
 from meshfl.report.evaluation import evaluate_models

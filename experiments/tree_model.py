@@ -15,7 +15,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
-from benchmarks.forecast_accuracy import load_workload
+from benchmarks.forecasting.forecast_accuracy import load_workload
 from meshfl.admin.placement import plan_placement
 from meshfl.host.router import ENVELOPE_BYTES
 from meshfl.mesh.load import CHILD_LOAD, MAX_LOAD, MIN_CHILD_COUNT

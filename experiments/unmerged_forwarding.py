@@ -2,7 +2,7 @@
 
     python experiments/unmerged_forwarding.py --devices 400000
 
-The command computes one round's load. benchmarks/bridge_load.py simulates the queues.
+The command computes one round's load. benchmarks/radio/bridge_load.py simulates the queues.
 """
 
 import sys

@@ -13,7 +13,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.forecast_accuracy import list_served, load_workload
+from benchmarks.forecasting.forecast_accuracy import list_served, load_workload
 from meshfl.learning.codec import compact_update, decode_update, encode_updates
 from meshfl.learning.mlp import MlpModel
 from meshfl.readings.fleet import open_fleet

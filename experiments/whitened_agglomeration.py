@@ -20,8 +20,8 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.cluster_ablation import draw_random_fleet
-from benchmarks.cluster_pipeline import score_clusters
+from benchmarks.clustering.cluster_ablation import draw_random_fleet
+from benchmarks.clustering.cluster_pipeline import score_clusters
 from meshfl.clustering.coarsening import compute_squared_distances, find_nearest
 from meshfl.clustering.encoding import UNCERTAINTY_INDEX, decode_signatures
 from meshfl.learning.signature import compute_signatures

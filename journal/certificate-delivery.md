@@ -29,7 +29,7 @@ while it holds a certificate for a peer. The transport's own check of the expiry
 
 ## Cost
 
-Simulated on `wisun-150`, with 4 requests at a time from a corner of the territory (`benchmarks/certificate_renewal.py`).
+Simulated on `wisun-150`, with 4 requests at a time from a corner of the territory (`benchmarks/radio/certificate_renewal.py`).
 
 | Devices | Delivered | Time | Bytes per certificate, all devices together |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 A fleet of 4 groups got up to 10 clusters when a quarter of its devices had changed kind and a fifth
-had short histories. All figures are measured with `benchmarks/cluster_changes.py`.
+had short histories. All figures are measured with `benchmarks/clustering/cluster_changes.py`.
 
 The first guess blamed the short histories. Listing the surplus clusters' members refuted it: most
 held devices whose change the signature had missed, so that they lay between two groups. The old test

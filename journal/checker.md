@@ -44,7 +44,7 @@ for 500 devices with their stores. Neither raised an alarm.
 
 ## The split cluster
 
-Simulated with `benchmarks/split_cluster.py`, one seed, a 60/40 cut for 4 rounds. The simple design
+Simulated with `verification/split_cluster.py`, one seed, a 60/40 cut for 4 rounds. The simple design
 is the product with its quorums and its conflict detection patched out.
 
 | Devices | Forked version names, simple design | meshfl |

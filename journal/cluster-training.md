@@ -71,6 +71,6 @@ Sign-flipped steps add up, and validation against the best version stops them wi
 
 ## Radio bytes
 
-`analog` seemed to cost 10.2 kB a round where `linear` cost 7.0, but those were two benchmarks. On one (`benchmarks/radio.py --devices 1000 --intervals 20`, simulated) they cost 7.3 and 7.2 kB.
+`analog` seemed to cost 10.2 kB a round where `linear` cost 7.0, but those were two benchmarks. On one (`benchmarks/radio/fleet_rounds.py --devices 1000 --intervals 20`, simulated) they cost 7.3 and 7.2 kB.
 The bytes were in the output layer's statistics, 290 of an update's 338 values, which one new reading in 2,688 hardly changes. `analog` now sends them in rounds 1 to 5 and then in every fourth.
 On `benchmarks.radio_field` with 1,000 devices and restarts, that lowered the mean from 9.5 to 7.5 kB: updates fell from 2,174 to 908 bytes, and pushed models from 654 to 457.

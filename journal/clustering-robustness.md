@@ -2,7 +2,7 @@
 
 ## Problem
 
-`benchmarks/nuisance_fleets.py` was written without reading the clustering code. On its first run,
+`benchmarks/clustering/nuisance_fleets.py` was written without reading the clustering code. On its first run,
 format 1 passed 112 of 148 separable fleets and split 4 of 36 uniform ones. Most misses joined groups
 that differ in the weekend. The splits were noisy sensors and devices that had seen no weekend.
 All figures are measured. `signature.md` and `stopping-rule.md` describe format 1.

@@ -7,7 +7,7 @@ particular minorities, which random faults on a tree almost never produce.
 
 ## Exhaustive search
 
-`benchmarks/consensus_search.py` explores the real `Acceptor` and `Proposer` breadth first. Steps of
+`verification/consensus_search.py` explores the real `Acceptor` and `Proposer` breadth first. Steps of
 the core are cached, and voters with equal roles are sorted.
 
 | Version of the search | States, `duel` | States, `old_disks` |
@@ -30,12 +30,12 @@ the highest promise, which is all that a refusal tells it.
 | `five_voters` | 979,119 | `interleaved_disks` | 137,876 |
 | `seal_reuse` | 179,701 | `interleaved_seals` | 2,781,331 |
 
-None has a fork. Each bug in `experiments/unsafe_consensus.py` gives one, the two above in `duel`.
+None has a fork. Each bug in `verification/unsafe_consensus.py` gives one, the two above in `duel`.
 The search does not cover receipt routing or the tree, and only one voter has a bad disk.
 
 ## Mutation testing
 
-`python benchmarks/mutate_consensus.py` runs mutmut against the scripts and unit tests, without the
+`python verification/mutate_consensus.py` runs mutmut against the scripts and unit tests, without the
 search. Of 733 mutants, 90 survived the first run. They showed that no test outbid a refusal, merged
 a deflated vote set, checked a receipt's nonces or the exact shortfall. The quorum of a staged start and
 the policy later added 11 more without a test. With all those tests, 33 of 736 survive:
@@ -81,7 +81,7 @@ write existed twice, in the acceptor and in its adapter, each with its own state
 version floor were beyond the search.
 
 `ReplicaCore` now owns `DurableState`. It has one method per input, because a subclass of `step(event)`
-would dispatch twice. `benchmarks/protocol_calls.py --devices 4000` gave 120.0 calls and 171 us per
+would dispatch twice. `benchmarks/runtime/protocol_calls.py --devices 4000` gave 120.0 calls and 171 us per
 device and epoch before, and 123.2 calls and 167 us after (one run each, on a busy machine). The rule
 that a fresh record's child also confirms had been dead since markers replaced receipts, and is gone.
 

@@ -4,7 +4,7 @@
 
 One minimum, 16 sampled devices per side, was wrong at both ends. 1,179 series of households and
 buildings got 11 to 20 clusters. Pilots with 5 to 15 of each kind got one cluster in 35 of 60 draws.
-All figures are measured with `benchmarks/cluster_real_meters.py` or its functions.
+All figures are measured with `benchmarks/clustering/cluster_real_meters.py` or its functions.
 
 The guess was that the pilots' kinds have no valley between them. They usually do: it was found, and
 then erased, because every group under 16 devices joined the largest.

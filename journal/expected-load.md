@@ -3,7 +3,7 @@
 `load_kw` is the field that users sum, yet reports scored only the median and the mean's bias. On smooth
 loads the mean was much worse: at the first lead, the MAE of its total was 1.69 times the median's on
 SimBench's grids and 1.27 times on the buildings. Generated offices that rest on Sunday and Monday had
-0.091 against 0.035. All figures are measured offline with the scores of `benchmarks/forecast_totals.py`.
+0.091 against 0.035. All figures are measured offline with the scores of `benchmarks/forecasting/forecast_totals.py`.
 
 ## Options
 

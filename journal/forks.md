@@ -58,7 +58,7 @@ If neither chain has the majority, rejoining one node at a time fails: 48 of 64 
 former chain again (simulated). They cannot refuse an undecided chain, whose quorum may need them, so the
 repair for that case stops all of one chain's nodes first.
 
-`benchmarks/fork_search.py` checks these rules on every history of up to 4 decisions: 233,686 states in 6 scopes, with
+`verification/fork_search.py` checks these rules on every history of up to 4 decisions: 233,686 states in 6 scopes, with
 no violation. Adding forks to the search of the core would have multiplied its states, so a decision is one step here.
 It finds each of three seeded bugs: no joint majority, a resolution numbered after its own head only, and no test of the
 voter count. It also shows that two chains can both commit a resolution without any copy, if one has admitted devices

@@ -25,7 +25,7 @@ and listed as absent. Adding `abstainers` to the collect answer alone did not fi
 Second wrong guess: a trailing field with its default costs no byte. msgspec encodes every field of an array-like struct. `abstainers` and `Health.revoked_peers`
 therefore cost 1 byte per answer and per health report, about 3 bytes per device and round. With 400 simulated devices, that is +0.4% on `lan`, and +0.1 to 0.3% on `wisun-150`.
 A cause in `worst` would cost nothing, but five lagging devices would hide a revoked key. Python calls per device and epoch went from 189.6 to 189.8
-(`benchmarks/protocol_calls.py --devices 2000`), and the CPU time changed by less than its noise.
+(`benchmarks/runtime/protocol_calls.py --devices 2000`), and the CPU time changed by less than its noise.
 
 ## Since when
 

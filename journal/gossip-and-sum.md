@@ -67,7 +67,7 @@ the 20 links that carried a signature or an offer costs a 2.5 kB handshake.
 The first three were rejected on paper. For `linear` there is no longer any pairwise exchange, since
 nothing would read its result.
 
-Simulated with `python benchmarks/radio.py --fleet FLEET --churn 0 --intervals 3 --set model=M --set
+Simulated with `python benchmarks/radio/fleet_rounds.py --fleet FLEET --churn 0 --intervals 3 --set model=M --set
 gossip_steps=N`, all bytes on the wire per device and 15 minutes, one seed:
 
 | Model | Off | On | Before, payload only |

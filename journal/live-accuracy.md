@@ -51,5 +51,5 @@ At 7 days, the decoders vary by as much with unrelated columns as with the score
 
 ## Memory
 
-Scoring raised a one-device node's peak from 98.4 to 99.6 MB at horizon 4, and from 99.1 to 100.0 MB at 96 (measured once each, with `benchmarks/forecast_memory.py`). Its origins filled the cache of
+Scoring raised a one-device node's peak from 98.4 to 99.6 MB at horizon 4, and from 99.1 to 100.0 MB at 96 (measured once each, with `benchmarks/runtime/forecast_memory.py`). Its origins filled the cache of
 calendars, as live readings would within hours; the benchmark's readings never change. A small node now clears that cache after each replay and with each trim of its heap, and peaks at 98.7 and 99.0 MB.

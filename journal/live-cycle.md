@@ -26,7 +26,7 @@ whatever its size. One fit in 192 steps adds 40 µs.
 With the three changes, two nodes listed their forecasts in 4.3 to 4.6 s, expired fits included.
 
 **Wrong guess: that large batches lose on a full machine**, where they leave the processor's cache.
-With `benchmarks/serving_cost.py` on all 32 cores of another machine, batches of 32, 64, 96 and 160 took
+With `benchmarks/forecasting/serving_cost.py` on all 32 cores of another machine, batches of 32, 64, 96 and 160 took
 255 to 283, 202 to 228, 143 to 245 and 145 to 207 µs (four processes each). Memory sets the limit of 96.
 
 The second design does less instead of doing the same faster. `serving_shortcuts.py` (an experiment of commit 0472691) gives,
@@ -160,7 +160,7 @@ during that Parquet run, the virtual CPUs waited 319 s for their host, against 4
 
 ## Commands at ten times their usual size
 
-`benchmarks/command_times.py run` and `offline`, for 20,000 devices on two busy cores:
+`benchmarks/runtime/command_times.py run` and `offline`, for 20,000 devices on two busy cores:
 
 | Command | Wall / CPU seconds | Finding |
 |---|---|---|

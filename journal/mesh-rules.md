@@ -15,7 +15,7 @@ Figures are simulated unless marked. The small cases are noisy: the standard err
 | line | The same links on a line of 200 devices, `churn`, 5 or 12 runs |
 | slow | 200 devices on `wisun-50`, 5 runs |
 | outage | The testbed's 70 devices and link draws in the simulator, until all serve, 40 seeds |
-| election | `benchmarks/radio_election.py` with 150 devices, 8 seeds |
+| election | `benchmarks/radio/radio_election.py` with 150 devices, 8 seeds |
 
 ## The slow step on the testbed
 

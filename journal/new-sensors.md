@@ -3,7 +3,7 @@
 ## The first days
 
 A sensor with under 1.5 days served the median of two hours, which suits a household but lags a smooth
-load. Measured with `benchmarks/forecast_cold_start.py` on SimBench's autumn grids, as the median's MAE
+load. Measured with `benchmarks/forecasting/forecast_cold_start.py` on SimBench's autumn grids, as the median's MAE
 at the first lead over that of the last reading. Rows are separate samples of 80 to 300 starts.
 
 | Design | 0 to 2 h | 2 to 6 h | 6 to 24 h | 36 to 48 h |
@@ -95,7 +95,7 @@ tell from the lone spike that a forecast must ignore, and sampling noise where t
 ## Incomplete steps
 
 The first 5-minute reading of a step made that step the origin, although it is noisier and 5 minutes older
-than the step's mean. Measured with `benchmarks/forecast_fine_readings.py`, on sums of households:
+than the step's mean. Measured with `benchmarks/forecasting/forecast_fine_readings.py`, on sums of households:
 
 | Design | MAE after reading 1 of 4, over that before | After 2 | After 3 |
 |---|---|---|---|

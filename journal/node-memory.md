@@ -1,7 +1,7 @@
 # Memory of a one-device node
 
 The limit is 100 MB. At `--horizon 192` with holidays, a node had 103.9 MB after 7 rounds, and 98.4 MB at
-horizon 4 (measured; `python benchmarks/forecast_memory.py`). Of that, 42 MB are pages of shared libraries.
+horizon 4 (measured; `python benchmarks/runtime/forecast_memory.py`). Of that, 42 MB are pages of shared libraries.
 `malloc_trim` released 8 MB, so temporary arrays mattered more than imports. Trimming alone would have
 left the peak, which is what a memory limit sees.
 

@@ -1,7 +1,7 @@
 # The operator's commands at 400,000 nodes
 
 Times are measured on a shared machine with a load average of 30 to 60, by the steps of
-`benchmarks/command_times.py`.
+`benchmarks/runtime/command_times.py`.
 
 ## init
 
@@ -28,7 +28,7 @@ specs in forked workers applies only from 100,000 devices. In a profile, a node 
 file system, and the parent about 0.1 ms. For 400,000 nodes on 32 cores that is 15 s and 40 s (computed), plus
 what the file system needs for 18 GB. The runs above suggest that this last part decides.
 
-`benchmarks/command_times.py init --devices 50000` took 34 s and 93 s of CPU on 4 cores, at a load of 22 (one run).
+`benchmarks/runtime/command_times.py init --devices 50000` took 34 s and 93 s of CPU on 4 cores, at a load of 22 (one run).
 
 ## audit and collect
 
@@ -53,7 +53,7 @@ once and each link once, about 140 bytes per device (both computed). Every new n
 all changes, which is quadratic for a batch, so they share one immutable file by hard links.
 
 Resident memory of a one-device node, 87 MB at first, after 400,000 enrollments in batches of 40,000
-(`benchmarks/change_memory.py`):
+(`benchmarks/runtime/change_memory.py`):
 
 | Version | After receiving them | After a restart |
 |---|---|---|
@@ -75,7 +75,7 @@ scenario took 34 batches. Now only nodes that connect two components are dropped
 | Run | Result |
 |---|---|
 | Plan for 404,000 one-device nodes | 11 batches in 23 s; 2 devices have no second route |
-| `benchmarks/batched_restart.py --devices 1000 --sealed` (simulated, `wisun-150`) | 10 batches in 1.0 h; at most 1,005 s between a cluster's rounds |
+| `benchmarks/radio/batched_restart.py --devices 1000 --sealed` (simulated, `wisun-150`) | 10 batches in 1.0 h; at most 1,005 s between a cluster's rounds |
 | `--devices 3125 --concurrency 2`, the ratio of 400,000 to 256; 7 clusters; no seals | 11 batches in 7.0 h; at most 914 s |
 | The same, repeated with markers and the member table | 11 batches in 7.2 h; at most 907 s |
 | `--devices 12500 --concurrency 8`, the same ratio | 10 batches in 7.5 h; at most 907 s |

@@ -24,7 +24,7 @@ archive, the membership and the cluster trees were each spread over four package
 
 ## Check
 
-`python benchmarks/history_digests.py` hashes the histories of 142 campaign cases: all three aggregation modes, on stream links and on radio.
+`python verification/history_digests.py` hashes the histories of 142 campaign cases: all three aggregation modes, on stream links and on radio.
 Two runs of 0472691 gave equal digests. All 142 were identical after the moves, with collect answers encoded in the former flat layout for the
 comparison. The nested layout changes a reply by a few bytes, which shifts the timing on radio.
 

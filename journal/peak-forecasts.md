@@ -28,7 +28,7 @@ would not see the weather's correction, or the blend of an incomplete step.
 
 ## The tail
 
-With the clusters' models, `benchmarks/overload_alarms.py` then gave 81% on the sums and 96% to 97% on the substations, where the target is 85% to 95%.
+With the clusters' models, `benchmarks/forecasting/overload_alarms.py` then gave 81% on the sums and 96% to 97% on the substations, where the target is 85% to 95%.
 The guess was that a better correlation would close both gaps. It moved neither by more than two points. The substations' peaks are capped, so a normal tail is too long.
 The sums' steps are too low in a cold autumn: in the last ten days only 80% of them lie under `upper_kw`.
 

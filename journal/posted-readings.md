@@ -122,7 +122,7 @@ scaled from 100 rounds) to none, together with the wave that names witnesses bef
 
 ## The live cycle
 
-`python benchmarks/live_cycle.py --devices 37500 --nodes 3 --round-interval 25 --cycles 2 --stored-days 365`,
+`python benchmarks/runtime/live_cycle.py --devices 37500 --nodes 3 --round-interval 25 --cycles 2 --stored-days 365`,
 at a load average of 40 to 70 on 32 cores, so the wall times overstate those of an idle machine:
 
 | Cycle | Readings | Round | Forecasts | CPU per device |

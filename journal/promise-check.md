@@ -6,7 +6,7 @@ author wrote none of the protocol or runtime.
 
 ## Design
 
-The documented promises are the checks in `benchmarks/promise_check/results.py`: 19 up to run 15, then 23.
+The documented promises are the checks in `verification/promise_check/results.py`: 19 up to run 15, then 23.
 A run passes only if each was exercised.
 
 | Way to tell that a reading survived | Verdict |
@@ -245,7 +245,7 @@ of 14 to 109. Run 15, the unchanged default run at 85a493a, passed the 19 checks
 | A restored backup forks nothing; a slow node or a training sample changes no promise | The former checks, under the new faults and settings |
 | Fork detection, copies of a node, conflicts of signed changes, fleets without a member table | Not checked from outside |
 
-| Schedule | `python -m benchmarks.promise_check.local_run OUTPUT --all-faults` with |
+| Schedule | `python -m verification.promise_check.local_run OUTPUT --all-faults` with |
 |---|---|
 | A | `--devices 900 --faults 30 --seed 1 --cut-seconds 70 -- --set training_sample_size=12` |
 | B | `--devices 180 --faults 20 --seed 2 --round-interval 5 --settling-seconds 90 -- --transport dtls` |
@@ -283,7 +283,7 @@ all earlier `dtls` runs. A first attempt at schedule D ended when it tried to ba
 
 ### Devices that stayed unconfirmed
 
-A run of `benchmarks/version_gaps.py` before a055165 (20,000 devices, 5 nodes, back-to-back rounds) had
+A run of `benchmarks/runtime/version_gaps.py` before a055165 (20,000 devices, 5 nodes, back-to-back rounds) had
 failed `no_version` for 143 devices. Its history shows the return of the proposer's node after a kill; a
 crash loop was a wrong guess. The late devices were mostly the node's highest indexes, and were confirmed
 under an epoch that they had committed seconds before. Both fit signatures that wait in

@@ -4,7 +4,7 @@
 evenly over more than 200 calls. One class answered all waves, and reached through the device for
 everything.
 
-`python benchmarks/protocol_calls.py` counts calls, generator steps included, for 10,000 devices in 7
+`python benchmarks/runtime/protocol_calls.py` counts calls, generator steps included, for 10,000 devices in 7
 clusters on one host. The counts are exact.
 
 | State | Per device up to round 1 | Per device and later epoch |

@@ -5,7 +5,7 @@
 At 400,000 devices on wisun-150, a first model took 530 s (target 360) and a round 164 s (140). The busiest
 device sent 9 times the mean at 4,000 devices, 16 times at 20,000 and 55 times at 400,000 (target 5).
 
-All figures are simulated with `benchmarks/radio.py`, one seed each unless given. A single death on the
+All figures are simulated with `benchmarks/radio/fleet_rounds.py`, one seed each unless given. A single death on the
 critical path adds about 10 s to a round, so smaller differences between runs mean little.
 
 ## Why the busiest device grew with the fleet
@@ -76,7 +76,7 @@ for replies from candidates that had never acknowledged, and an election needs u
 now ends when no candidate has been heard, and asks more at once after a silent one. Slow censuses in a
 storm had also doubled the estimate of a hop each time, and with it every repair time.
 
-| `benchmarks/radio_election.py`, 6 cuts; flapping at 500 devices, 4 seeds of 4 intervals | Election | kB with flapping links |
+| `benchmarks/radio/radio_election.py`, 6 cuts; flapping at 500 devices, 4 seeds of 4 intervals | Election | kB with flapping links |
 |---|---|---|
 | Before | 38 to 183 s | 15.7 (8.8 to 28.8) |
 | More candidates only after three silent ones | 29 to 139 s | 15.3 (8.2 to 39.1) |
@@ -124,7 +124,7 @@ rounds this long, the devices that returned from churn and await confirmation ar
 
 ## Runs of release 0.2.0 that were not repeated
 
-Simulated with `benchmarks/radio.py`, one seed each.
+Simulated with `benchmarks/radio/fleet_rounds.py`, one seed each.
 
 | Arguments | Time to model | Floor | Round | Mean kB | Busiest over mean |
 |---|---|---|---|---|---|

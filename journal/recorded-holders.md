@@ -37,7 +37,7 @@ The last choice has a cost. A healthy node is unready during such a cut, which o
 
 ## Exhaustive search
 
-`python benchmarks/holder_search.py --epochs N --inputs M` runs the real `NodeArchive` of one node against every log in scope. The rule and the archive were written first,
+`python verification/holder_search.py --epochs N --inputs M` runs the real `NodeArchive` of one node against every log in scope. The rule and the archive were written first,
 but the first search that finished ran after they were wired into the device, and before any simulation.
 
 | Epochs | Inputs between two writes | States | Violations |
@@ -46,7 +46,7 @@ but the first search that finished ran after they were wired into the device, an
 | 3 | 1 | 24,553 | None |
 | 3 | 2 | 32,473 | None |
 
-It finds each of the 7 bugs in `experiments/unsafe_holders.py`. It checks safety only, and missed two faults of liveness that `tests/rounds/test_skipped_commits.py` found:
+It finds each of the 7 bugs in `verification/unsafe_holders.py`. It checks safety only, and missed two faults of liveness that `tests/rounds/test_skipped_commits.py` found:
 
 - A holder saved an ended cluster's last version, and kept its other candidates of that round for good.
 - The only holder of a round never asked for the next one, since the record already counted its round as lost.
@@ -64,7 +64,7 @@ are ready. They lose none without the wait after a boot (600 walks), which only 
 
 ## Results
 
-Simulated with `python benchmarks/radio.py --devices 1000 --intervals 6 --seed N` for seeds 1 to 3, with the model `linear`, 8 clusters and the default churn.
+Simulated with `python benchmarks/radio/fleet_rounds.py --devices 1000 --intervals 6 --seed N` for seeds 1 to 3, with the model `linear`, 8 clusters and the default churn.
 No part of the change was measured by itself.
 
 | | Before | After |
@@ -78,7 +78,7 @@ No part of the change was measured by itself.
 The 82.2 kB are from one interval in which a second root appeared between two rounds, and caused 3 further censuses.
 Each node on a validation's path now writes its candidates once more than before. That cost was not measured, nor any fleet of over 1,000 devices.
 
-`benchmarks/fault_campaign.py` passed 1,500 schedules with 57,288 saved versions, and 100 on radio with 4,378. Both ran before two last changes: the write before a
+`verification/fault_campaign.py` passed 1,500 schedules with 57,288 saved versions, and 100 on radio with 4,378. Both ran before two last changes: the write before a
 paused cluster's promise, and the pull's larger budget for large models.
 
 ## Independent record check

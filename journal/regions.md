@@ -15,7 +15,7 @@ An earlier study applied the quorum rules to the components of 400,000 devices, 
 | A log per cluster | 19 to 45% | 26% | 100% | Rejected. A cluster that is mixed over the territory loses its majority with the fleet |
 | Regions of 12,500 | 88 to 90% | 97% | 96 to 97% | Built |
 
-With messages (`benchmarks/region_availability.py`, 12,800 devices in 32 regions, 5 seeds):
+With messages (`benchmarks/radio/region_availability.py`, 12,800 devices in 32 regions, 5 seeds):
 
 | Fault | One log | Regions |
 |---|---|---|
@@ -30,7 +30,7 @@ restarts as a whole needs three quarters of its devices, where one log confirms 
 ## A region is a whole fleet
 
 Each region has its own `fleet_id`, registry and chain of signed changes, and its device indexes start at 0. So consensus, the tree, the archive and the checker's rules did
-not change, and the simulator's histories of one region kept their digests (`benchmarks/history_digests.py`).
+not change, and the simulator's histories of one region kept their digests (`verification/history_digests.py`).
 
 Fleet-wide indexes would have spared the fault injector and the observer a translation. They were rejected on paper: a region's registry and member table are dense in the
 index, so their size would have grown with the fleet.

@@ -31,7 +31,7 @@ The latency is right at 40,000 devices, but not at full size. On 1,000 machines 
 restarts, and on 32 local nodes 1 / 2 / 4 in 457,913. Both fail `verify`. A traced device voted as unconfirmed
 in five epochs in a row.
 
-`python benchmarks/long_run.py --devices 400000 --nodes 1000 --link-profile datacenter --seed 1`, one run each:
+`python verification/long_run.py --devices 400000 --nodes 1000 --link-profile datacenter --seed 1`, one run each:
 
 | Relay | Rounds | p50 / p99 / maximum | Devices in the first violation |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 Each iteration of the event loop ran all 16 ready handlers and one slice of the host, and a round
 waits for its slowest node.
 
-Measured with `python benchmarks/forecast_flood.py`: 3 nodes on a shared machine, with 3,000 devices
+Measured with `python benchmarks/runtime/forecast_flood.py`: 3 nodes on a shared machine, with 3,000 devices
 in the first two rows and 1,500 in the last.
 
 | Design | Round without / with clients | Ratio | Requests/s |
@@ -31,7 +31,7 @@ posted reading wakes the host, so a stream of posts would have built up a debt t
 requests during the next round. The debt now ends whenever a slice leaves the host idle.
 
 **Short requests behind listings.** With 14 first forecasts and half a device listing a second
-(`benchmarks/node_runtime.py --rate 14 --nodes 1`), listings kept the credit at zero, and the host's
+(`benchmarks/runtime/node_runtime.py --rate 14 --nodes 1`), listings kept the credit at zero, and the host's
 garbage collections were charged to requests. Listings now queue as one request and leave a reserve.
 One run each, at load averages of 40 to 90; without a gate the p99 was 30 to 55 ms.
 

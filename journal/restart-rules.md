@@ -23,7 +23,7 @@ devices served round 1 in each of 6 runs.
 ## Version numbers after a mass restore
 
 With three quarters of the disks silently old and all newer evidence cut off, nothing can prevent a
-fork. `benchmarks/fault_campaign.py --beyond-model --count 300` (simulated):
+fork. `verification/fault_campaign.py --beyond-model --count 300` (simulated):
 
 | Schedules | Forks |
 |---|---|
@@ -49,8 +49,8 @@ quorum without them. Without a confirmed majority, any refusal now repeats phase
 ## Planned restarts
 
 With one of three nodes down, a clean restart of another left a connected majority with intact disks
-and no epoch in 24 simulated hours. Three designs went through `benchmarks/consensus_search.py`; the
-first two are in `experiments/unsafe_consensus.py`. Voters are A, B and C.
+and no epoch in 24 simulated hours. Three designs went through `verification/consensus_search.py`; the
+first two are in `verification/unsafe_consensus.py`. Voters are A, B and C.
 
 | Design | Result |
 |---|---|

@@ -16,7 +16,7 @@ The filters of the children also route the request, so it needs neither the prop
 every start alike covers old disks without a further rule: the device asks for versions from its own
 newest epoch on.
 
-Simulated with `python benchmarks/radio.py --devices 1000 --workers 1 --list-messages`: the filter adds
+Simulated with `python benchmarks/radio/fleet_rounds.py --devices 1000 --workers 1 --list-messages`: the filter adds
 about 125 bytes to a device's 8.4 kB per round. In a round with a restarted witness, the busiest device
 sent 1.7 kB of restored versions.
 

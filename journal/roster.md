@@ -5,7 +5,7 @@
 Permanent churn of 5% an hour adds dead voters to the roster. If they stay too long, the 60% side of a cut
 has no majority. If they leave too fast, a sequence of cuts turns a minority into one.
 
-| Version | Result (simulated, `benchmarks/long_churn.py --devices 40 --nodes 5 --hours 24`, seeds 0 to 7) |
+| Version | Result (simulated, `benchmarks/radio/long_churn.py --devices 40 --nodes 5 --hours 24`, seeds 0 to 7) |
 |---|---|
 | Evict those that missed a whole 30-minute window; the allowance is rounded down each epoch | 9 of 719 rounds with a majority saved nothing. After an unrelated timing change, seed 0 lost 6 of 86: its roster had grown to 51 for 40 live devices |
 | Track each absence from its start, evict the longest absent first, carry fractions of the allowance | 1 of 719 |

@@ -19,7 +19,7 @@ first two, and `up` asks the API for a reason only when a round is overdue.
 
 ## Cost of observing
 
-Measured with `benchmarks/observer_cost.py`: CPU seconds per round at 400,000 devices, 4 million
+Measured with `benchmarks/runtime/observer_cost.py`: CPU seconds per round at 400,000 devices, 4 million
 links, 25 devices per entry and 1.25% churn. Three alternating runs of three rounds, on a machine
 with a load average of about 35 on 32 cores, so the ranges are wide and overlap.
 

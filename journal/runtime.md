@@ -78,7 +78,7 @@ per 30 s. What keeps growing per epoch: a node's store (12 kB), its history (95 
 
 A later node of 12,500 devices, before the changes in `live-cycle.md`, held 407 to 414 MB. At 14
 forecasts a second, its median latency was 15 ms and its p99 34 to 37 ms (two runs at a load average of
-45; `benchmarks/node_runtime.py --rate 14 --nodes 1 --seconds 20`).
+45; `benchmarks/runtime/node_runtime.py --rate 14 --nodes 1 --seconds 20`).
 
 ## Provisioning
 

@@ -42,7 +42,7 @@ the mean, and that its bytes grow linearly with the cluster count.
 
 ## Merging at each hop
 
-`python benchmarks/bridge_load.py`: 20,000 devices in 4 towns with 6 bridge devices, wisun-150,
+`python benchmarks/radio/bridge_load.py`: 20,000 devices in 4 towns with 6 bridge devices, wisun-150,
 simulated. The simple design forwards each update unmerged on a static tree, and starts a round every
 900 s. The product runs its whole protocol under churn.
 

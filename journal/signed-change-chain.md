@@ -40,7 +40,7 @@ would cost 16 bytes each; the claims cost four packets per session, and nothing 
 Pulling alone lets a stream frame overtake the change that it depends on, so there a claim carries the newest
 change, and a connection joins its link only after the chains were compared.
 
-`benchmarks/change_search.py` visits 138,491 states of 8 scopes in 5 s. It found no fault in the exchange,
+`verification/change_search.py` visits 138,491 states of 8 scopes in 5 s. It found no fault in the exchange,
 and it finds three seeded ones: no retry, comparing counts only, and ignoring the parent hash. Two wrong
 guesses: three scopes never ended, because an unfair timer raises the attempt count without bound, which the
 search now caps; and the third seeded bug survived until a scope had chunks too small for two changes.

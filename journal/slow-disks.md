@@ -13,7 +13,7 @@ times. One slow or frozen disk turned 1 s rounds into 6 to 63 s, and its devices
 fails. A host checks it once for all of its devices, so no device needs a timer. After two slow
 writes, waves do not even wait for the timeout.
 
-`python benchmarks/slow_disk.py`, measured, one run on a busy machine, seconds per round:
+`python benchmarks/runtime/slow_disk.py`, measured, one run on a busy machine, seconds per round:
 
 | Disk | On the proposer's node: mean, longest | On node 0: mean, longest |
 |---|---|---|

@@ -7,7 +7,7 @@ per device (computed) against a budget of 30 kB until the first model. Its lease
 the depth from the fleet's size, so a line of 2,000 poles never bootstrapped. It found a dead root by
 counting to infinity, which touches every link again, and it ran 249 censuses in 15 minutes without a quorum.
 
-Figures are simulated with `benchmarks/radio.py` on wisun-150 unless marked.
+Figures are simulated with `benchmarks/radio/fleet_rounds.py` on wisun-150 unless marked.
 
 ## Choices
 

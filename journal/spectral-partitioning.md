@@ -33,7 +33,7 @@ runs; it now contracts to 72.
 
 ## At 400,000 devices
 
-`python benchmarks/partition_deadline.py`, on `wisun-150`. Collection needs 1,056 s on the root's radio
+`python benchmarks/clustering/partition_deadline.py`, on `wisun-150`. Collection needs 1,056 s on the root's radio
 alone. Power iteration fits 2,039 steps into 900 s, after which the first of seven cuts has a relative
 residual of 1.79 against the 0.1 required. Coarsened cuts take 167 s with ARI 1.000.
 
@@ -41,4 +41,4 @@ residual of 1.79 against the 0.1 required. Coarsened cuts take 167 s with ARI 1.
 
 The prototype contracted at every hop beyond its limit, for 45 µs per device. Concatenating bytes up
 to 96 supernodes and then contracting to 72 leaves most devices without any numeric work: 13 µs per
-device (measured, `benchmarks/cluster_quality.py`), with a larger summary.
+device (measured, `benchmarks/clustering/cluster_quality.py`), with a larger summary.

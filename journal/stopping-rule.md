@@ -109,7 +109,7 @@ none), so expect either. Both sets miss the 0.1% that steady fleets meet.
 
 ## The independent generator
 
-Every run of `benchmarks/cluster_quality.py` on `benchmarks/independent_fleets.py` while the rule was
+Every run of `benchmarks/clustering/cluster_quality.py` on `benchmarks/clustering/independent_fleets.py` while the rule was
 developed. Its source was not read, and no change was made in response.
 
 | Run | State | Fleets | Result |

@@ -1,7 +1,7 @@
 # Rounds that wait for no straggler
 
 All timings are from real nodes on a 32-core machine at a load average of 30 to 80, with
-`benchmarks/version_gaps.py` (20,000 devices, 5 nodes) and 1 to 3 trials each. A trial without any fault reached a
+`benchmarks/runtime/version_gaps.py` (20,000 devices, 5 nodes) and 1 to 3 trials each. A trial without any fault reached a
 ratio of 2.1 there, so only large differences mean anything. Even on a quieter machine, rounds alternated between
 about 2.3 and 4 s, which puts the floor of the ratio near 1.3.
 
@@ -57,7 +57,7 @@ A second design flushed the collect wave at 1.1 times the second longest of the 
 ## A deadline per awaited neighbor
 
 `experiments/neighbor_deadline.py` makes a relay stop waiting for a child on another node after 1.25 times that child's
-longest of 4 recent replies. Suspension stays on. Measured at f303f76 with `benchmarks/version_gaps.py --seed 151`, each fault and design on its own
+longest of 4 recent replies. Suspension stays on. Measured at f303f76 with `benchmarks/runtime/version_gaps.py --seed 151`, each fault and design on its own
 8-core machine, 20 trials each. Cells have the median and the worst ratio.
 
 | Fault | Default (kept) | With deadlines | The default at 9d78f8b, on a shared machine |

@@ -22,7 +22,7 @@ share of a sample of 2,048 that recurs together, over six cycles:
 
 ## Accuracy
 
-`python benchmarks/sample_accuracy.py --model M --members N --subgroup-fraction F --seeds S...` trains one
+`python benchmarks/forecasting/sample_accuracy.py --model M --members N --subgroup-fraction F --seeds S...` trains one
 cluster of generated residential devices for 40 rounds, with the product's draw, updates and serving path.
 It has no churn and no validation, and `mlp` gossips with uniformly drawn peers. Served error with samples
 of 2,048, over that of training all, per seed:

@@ -1,6 +1,6 @@
 # Three of 25 random uniform fleets got two clusters (two still do)
 
-**Found by** `benchmarks/cluster_ablation.py`. It has no script.
+**Found by** `benchmarks/clustering/cluster_ablation.py`. It has no script.
 
 | Seed | Clusters | Cause |
 |---|---|---|

@@ -19,7 +19,7 @@ one seed. Radio time is computed for one sum over 200 hops of 65 ms at 150 kbit/
 
 - `linear` uses float32. Its statistics enter a matrix inverse, and error feedback cannot repair a
   first round. After 400 merges into a sum of 400,000 devices, float32 is off by 0.1% of what was
-  added, and the validation loss differs in the sixth digit (`benchmarks/learning_kernels.py`).
+  added, and the validation loss differs in the sixth digit (`benchmarks/forecasting/learning_kernels.py`).
 - Parameter deltas use int16 with one scale, and float32 once a sum exceeds 256 devices.
 - For `mlp`, 8 bits with error feedback are as accurate at half the size. They stay an experiment:
   every relay would keep a residual per cluster, for a model that is not the default.
@@ -40,7 +40,7 @@ sum of 1,360 bytes took two packets, and each model of 744 bytes one.
 | Records deflated with their parent as the dictionary | Not measured by itself. A proposal for 8 clusters takes 545 bytes |
 | 12 validators instead of 32 | At 250 devices, 20.4 to 17.4 kB until the first model; not isolated from a change to the clustering |
 
-Payloads are simulated, with `python benchmarks/radio.py --devices 1000 --workers 1 --intervals 5
+Payloads are simulated, with `python benchmarks/radio/fleet_rounds.py --devices 1000 --workers 1 --intervals 5
 --list-messages` and one seed. The first two changes together took a steady round from 8.8 to 7.1 kB
 per device on the wire, the busiest device from 52 to 41 kB, and time to model from 45.6 to 39.7 s.
 

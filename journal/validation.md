@@ -19,7 +19,7 @@ before a record may name it. Spreading it to all members and collecting their an
 
 The same wave judges blends of other clusters' models, so the exchange needs no bridge traffic.
 
-## What it took (simulated, `benchmarks/radio.py`, wisun-150, 5% churn, unless marked)
+## What it took (simulated, `benchmarks/radio/fleet_rounds.py`, wisun-150, 5% churn, unless marked)
 
 1. **Models inline in the request.** 8 clusters with 2 to 4 models each were stored and forwarded as
    one message. The trial was the longest wave: 24 to 68 s at 20,000 devices, and the busiest device

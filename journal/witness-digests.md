@@ -57,7 +57,7 @@ On real nodes at the default interval, a pass through relays that had restarted 
 no route, and the node stayed unready for 15 minutes. Repeating the pass would find none either, so the
 witness asks for one early round. Four blank nodes in turn, of 2,000 devices on 6, were then ready in 3 to 4 s.
 
-Simulated with `python benchmarks/restoration_cost.py --devices 40000 --rounds 8`, on 100 nodes with 5% churn:
+Simulated with `python benchmarks/runtime/restoration_cost.py --devices 40000 --rounds 8`, on 100 nodes with 5% churn:
 
 | Restoration traffic | Witnesses only | With custodians | All other traffic |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-"""One worker of benchmarks/pfl_throughput.py. Arguments: the device, worker and round counts."""
+"""One worker of pfl_throughput.py. Arguments: the device, worker and round counts."""
 
 import os
 import sys
@@ -21,8 +21,8 @@ from pfl.metrics import Metrics
 from pfl.model.base import StatefulModel
 from pfl.stats import MappedVectorStatistics
 
-from benchmarks import peer_workload as workload
-from benchmarks.peer_throughput import WARM_UP_ROUND_COUNT
+from benchmarks.peers import peer_workload as workload
+from benchmarks.peers.peer_throughput import WARM_UP_ROUND_COUNT
 from meshfl.protocol.settings import FleetSettings
 
 DEVICE_COUNT, WORKER_COUNT, ROUND_COUNT = map(int, sys.argv[1:])

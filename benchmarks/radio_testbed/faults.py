@@ -2,7 +2,7 @@
 
     python -m benchmarks.radio_testbed.faults [--devices 250] [--loss 0.1] [--faults cut kills]
 
-Exits like benchmarks.promise_check.check. No failure is announced to the neighbors.
+Exits like verification.promise_check.check. No failure is announced to the neighbors.
 """
 
 import argparse
@@ -12,10 +12,10 @@ import sys
 import time
 from random import Random
 
-from benchmarks.promise_check.check import check_files
-from benchmarks.promise_check.fault_log import log_event, prepare_node
-from benchmarks.promise_check.stored_readings import record_stored_readings
 from benchmarks.radio_testbed.fleet import add_fleet_options, open_testbed, provision_fleet
+from verification.promise_check.check import check_files
+from verification.promise_check.fault_log import log_event, prepare_node
+from verification.promise_check.stored_readings import record_stored_readings
 
 KILLED_FRACTION = 0.1
 ONE_WAY_FRACTION = 0.2
@@ -91,7 +91,7 @@ FAULTS = {
 
 
 def start_load_client(fleet):
-    command = [sys.executable, "-m", "benchmarks.promise_check.load_client"]
+    command = [sys.executable, "-m", "verification.promise_check.load_client"]
     command += [fleet.directory / "requests.record", *(client.url for client in fleet.clients)]
     command += ["--token-file", fleet.state_directory / "api.token"]
     for node in range(len(fleet.nodes)):

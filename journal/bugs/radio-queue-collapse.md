@@ -1,6 +1,6 @@
 # Failing links sustained the radio queue that made them fail
 
-**Found by.** `benchmarks/fault_campaign.py --radio --seed 258`, just after [the contact rule](../neighbor-contact.md)
+**Found by.** `verification/fault_campaign.py --radio --seed 258`, just after [the contact rule](../neighbor-contact.md)
 was added. A device with 59 neighbors on `wisun-50` stayed without a quorum for 10 simulated hours.
 
 **Cause.** Its radio's queue exceeded the 10 s after which a link fails. The late packets brought each link up

@@ -1,6 +1,6 @@
 # A recovered node stayed suspended while a cluster needed it
 
-**Found by.** `benchmarks/version_gaps.py --seed 151`. After many relapses, a healthy node stayed out for 60 s. A
+**Found by.** `benchmarks/runtime/version_gaps.py --seed 151`. After many relapses, a healthy node stayed out for 60 s. A
 second slow node then left clusters without a majority.
 
 **Cause.** The recovery time doubles with each relapse, whatever its cost to the fleet.

@@ -2,8 +2,8 @@
 
 import pytest
 
-from benchmarks.holder_search import Search
-from experiments import unsafe_holders
+from verification import unsafe_holders
+from verification.holder_search import Search
 
 
 def test_no_state_has_a_violation():

@@ -2,10 +2,10 @@
 
 import pytest
 
-from benchmarks.promise_check.check import check_record
-from benchmarks.promise_check.fault_log import FaultEvent
-from benchmarks.promise_check.record import Exchange
-from benchmarks.promise_check.results import PROMISES
+from verification.promise_check.check import check_record
+from verification.promise_check.fault_log import FaultEvent
+from verification.promise_check.record import Exchange
+from verification.promise_check.results import PROMISES
 
 EVENTS = [FaultEvent(0.5, "healthy"), FaultEvent(100, "cut", ("node-0",))]
 READING = {"timestamp": "2025-02-03T00:00:00+00:00", "load_kw": 5.0}

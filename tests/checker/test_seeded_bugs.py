@@ -5,8 +5,6 @@ from functools import partial
 
 import pytest
 
-from benchmarks.split_cluster import CUT, ROUND_INTERVAL_SECONDS, count_forks
-from experiments import unsafe_variants
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.schedule import Crash, FaultSchedule, Partition
 from meshfl.simulator.light_fleet import (
@@ -17,6 +15,8 @@ from meshfl.simulator.light_fleet import (
 )
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
+from verification import unsafe_variants
+from verification.split_cluster import CUT, ROUND_INTERVAL_SECONDS, count_forks
 
 FLEET = LightFleet(device_count=40, node_count=4)
 

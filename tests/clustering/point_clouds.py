@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from benchmarks.cluster_pipeline import Tree, run_convergecast
+from benchmarks.clustering.cluster_pipeline import Tree, run_convergecast
 from meshfl.clustering.encoding import DIMENSION, UNCERTAINTY_INDEX, encode_signatures
 
 

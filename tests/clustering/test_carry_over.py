@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from benchmarks.cluster_pipeline import assign_devices
+from benchmarks.clustering.cluster_pipeline import assign_devices
 from meshfl.clustering.carry_over import keep_clusters, plan_repartition
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord

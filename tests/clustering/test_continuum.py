@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.cluster_pipeline import assign_devices
+from benchmarks.clustering.cluster_pipeline import assign_devices
 from meshfl.clustering.partition import decode_partition, plan_partition
 from tests.clustering.point_clouds import draw_wide_kinds, summarize_fleet
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from benchmarks.cluster_drift import DAY_COUNT, FIRST_DAY, replay_scenario
-from benchmarks.cluster_pipeline import score_clusters
+from benchmarks.clustering.cluster_drift import DAY_COUNT, FIRST_DAY, replay_scenario
+from benchmarks.clustering.cluster_pipeline import score_clusters
 
 
 def run_replay(directory, scenario):

@@ -4,7 +4,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from benchmarks.cluster_pipeline import assign_devices
+from benchmarks.clustering.cluster_pipeline import assign_devices
 from meshfl.clustering.encoding import encode_signatures
 from meshfl.clustering.partition import plan_partition
 from meshfl.rounds.training import choose_peer

@@ -4,7 +4,7 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from benchmarks.cluster_pipeline import assign_devices
+from benchmarks.clustering.cluster_pipeline import assign_devices
 from meshfl.clustering.assignment import assign_cluster, measure_edges
 from meshfl.clustering.encoding import BLOCK_SIZES, UNCERTAINTY_INDEX, encode_signatures
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters

@@ -2,9 +2,9 @@ from dataclasses import replace
 
 import pytest
 
-from benchmarks import cluster_changes
-from benchmarks.cluster_pipeline import build_tree, cluster_devices, score_clusters
-from benchmarks.cluster_quality import STATIC_SCENARIOS, run_case
+from benchmarks.clustering import cluster_changes
+from benchmarks.clustering.cluster_pipeline import build_tree, cluster_devices, score_clusters
+from benchmarks.clustering.cluster_quality import STATIC_SCENARIOS, run_case
 from meshfl.learning.signature import compute_signatures
 from meshfl.synthetic.generator import generate_fleet
 

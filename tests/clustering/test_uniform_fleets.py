@@ -2,8 +2,8 @@
 
 import pytest
 
-from benchmarks.cluster_ablation import draw_random_fleet
-from benchmarks.cluster_pipeline import cluster_devices
+from benchmarks.clustering.cluster_ablation import draw_random_fleet
+from benchmarks.clustering.cluster_pipeline import cluster_devices
 from meshfl.clustering.encoding import encode_signatures
 from meshfl.clustering.partition import decode_partition, plan_partition
 from meshfl.learning.signature import compute_signatures

@@ -2,8 +2,8 @@
 
 import pytest
 
-from benchmarks.fork_search import SCOPES, ForkSearch
-from experiments import unsafe_consensus
+from verification import unsafe_consensus
+from verification.fork_search import SCOPES, ForkSearch
 
 DECISION_COUNT = 3
 

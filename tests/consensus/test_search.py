@@ -2,8 +2,8 @@
 
 import pytest
 
-from benchmarks.consensus_search import SCOPES, Search
-from experiments import unsafe_consensus, unsafe_variants
+from verification import unsafe_consensus, unsafe_variants
+from verification.consensus_search import SCOPES, Search
 
 
 @pytest.mark.parametrize(

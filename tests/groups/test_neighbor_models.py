@@ -2,8 +2,8 @@
 
 import pytest
 
-from benchmarks.forecast_accuracy import TRAIN_FRACTION
-from benchmarks.region_groups import write_young_fleet
+from benchmarks.clustering.region_groups import write_young_fleet
+from benchmarks.forecasting.forecast_accuracy import TRAIN_FRACTION
 from meshfl.admin.region_division import divide_mesh
 from meshfl.groups.neighbor_models import NeighborModels
 from meshfl.groups.wire.messages import ModelOffer

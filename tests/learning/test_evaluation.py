@@ -3,7 +3,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.forecast_accuracy import list_served, load_workload
+from benchmarks.forecasting.forecast_accuracy import list_served, load_workload
 from meshfl.errors import InputError
 from meshfl.report import evaluation as evaluation_module
 from meshfl.report.collaboration import compare_by_history

@@ -4,12 +4,12 @@ import math
 
 import pytest
 
-from benchmarks.change_search import SCOPES, ViolationError, build_chain, search_scope
 from meshfl.node import change_chain
 from meshfl.node.change_chain import ChangeChain
 from meshfl.node.changes import RevocationBatch, sign_change, skip_verification
 from meshfl.node.transport.change_exchange import MAX_RETRY_SECONDS, ChangeExchange, RetryTimer
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
+from verification.change_search import SCOPES, ViolationError, build_chain, search_scope
 
 
 def create_exchange(signed_changes, *peer_keys):

@@ -3,10 +3,10 @@ from unittest.mock import patch
 
 import pytest
 
-from benchmarks.fault_campaign import defer_first_count
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation
 from meshfl.simulator.directives import has_directives
+from verification.fault_campaign import defer_first_count
 
 SEED_COUNT = 200
 FAILED_SEEDS = [

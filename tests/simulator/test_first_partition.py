@@ -2,7 +2,6 @@
 
 import pytest
 
-from benchmarks.fault_campaign import defer_first_count
 from meshfl.protocol.history import Save
 from meshfl.simulator.light_fleet import LightFleet
 from tests.support.simulated_fleet import (
@@ -14,6 +13,7 @@ from tests.support.simulated_fleet import (
     set_running,
     start_simulation,
 )
+from verification.fault_campaign import defer_first_count
 
 NO_CHOICE_WAVE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/complete-member-table.md"

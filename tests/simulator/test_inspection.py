@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from benchmarks.mesh_queries import list_absent_devices, measure_query
+from benchmarks.radio.mesh_queries import list_absent_devices, measure_query
 from meshfl.faults.actions import NodeConditions, SetConditions, StopNode
 from meshfl.inspection.relay import BURST_COUNT, FIELD_LIMITS
 from meshfl.inspection.wire.messages import DeviceQuery, QueryFailure

@@ -6,7 +6,6 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from benchmarks.fault_campaign import defer_first_count
 from meshfl.faults.actions import SetDeviceRunning
 from meshfl.membership.bootstrap import plan_first_members
 from meshfl.membership.member_entries import count_serving_members
@@ -24,6 +23,7 @@ from tests.support.simulated_fleet import (
     set_running,
     start_simulation,
 )
+from verification.fault_campaign import defer_first_count
 
 
 def get_member_counts(simulation):

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.fault_campaign import defer_first_count
 from meshfl.device.device import Device
 from meshfl.membership.bootstrap import add_first_partition
 from meshfl.membership.member_entries import count_serving_members
@@ -23,6 +22,7 @@ from tests.support.simulated_fleet import (
     set_running,
     start_simulation,
 )
+from verification.fault_campaign import defer_first_count
 
 
 @pytest.fixture(params=[False, True], autouse=True)

@@ -2,7 +2,6 @@
 
 import pytest
 
-from experiments import unsafe_consensus
 from meshfl.checker.verify import verify_entries
 from meshfl.consensus.freshness import FreshnessRelay
 from meshfl.consensus.replica import ReplicaCore
@@ -19,6 +18,7 @@ from tests.support.simulated_fleet import (
     collect_entries,
     start_simulation,
 )
+from verification import unsafe_consensus
 
 
 @pytest.fixture(params=["named", "unnamed"])

@@ -2,7 +2,6 @@
 
 import pytest
 
-from experiments import unsafe_consensus
 from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.protocol.history import WaveEnd
@@ -16,6 +15,7 @@ from tests.support.simulated_fleet import (
     get_newest_epoch,
     start_simulation,
 )
+from verification import unsafe_consensus
 
 
 def list_failed_rules(seed, is_copy=False):

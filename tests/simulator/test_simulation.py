@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import pytest
 
-from benchmarks.long_churn import simulate_churn
+from benchmarks.radio.long_churn import simulate_churn
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.actions import (
     NodeConditions,

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from benchmarks.weather_traffic import (
+from benchmarks.radio.weather_traffic import (
     build_issues,
     count_sent_bytes,
     measure_publication,

@@ -5,7 +5,7 @@ candidate is deleted only on proof that another outcome was committed, and is a 
 on proof of its own commit. For example, a device stores round 5, crashes, and next commits an epoch
 whose head is round 9. The candidate stays undecided until the device has round 5 or 6 from a peer.
 
-benchmarks/holder_search.py checks these rules exhaustively.
+verification/holder_search.py checks these rules exhaustively.
 """
 
 from enum import Enum, auto

@@ -2,7 +2,7 @@
 
 journal/exact-covariances.md and journal/tree-independent-groups.md have the measurements.
 Distances are in units of encoding.RESOLUTION. Modules read these as attributes, so that
-benchmarks/cluster_ablation.py can replace one at a time.
+benchmarks/clustering/cluster_ablation.py can replace one at a time.
 """
 
 # The summary

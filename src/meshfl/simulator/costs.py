@@ -12,7 +12,7 @@ SLICE_SECONDS = 20e-6
 
 
 class KernelCost(NamedTuple):
-    """Rounded from benchmarks/learning_kernels.py with 28 days of readings, on a busy machine."""
+    """Rounded from learning_kernels.py with 28 days of readings, on a busy machine."""
 
     # NumPy's overhead, which the devices of a batch share. A field device pays it alone.
     call_seconds: float
