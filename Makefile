@@ -16,7 +16,7 @@ install: .venv/.installed .venv/pandas
 	$(BIN)/python -m compileall -q src
 	touch $@
 
-# For the test of docs/forecasters-guide.md. On the import path, PyArrow would load it into every
+# For the test of docs/getting-started/forecasters-guide.md. On the import path, PyArrow would load it into every
 # command that reads a table, which costs 30 MB.
 .venv/pandas: | .venv/.installed
 	$(BIN)/pip install --quiet --no-deps --target $@ pandas

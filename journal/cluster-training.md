@@ -4,7 +4,7 @@
 forwards every cluster's model, and witnesses keep every version. A gradient needs about 1.5 ms per example, whereas a member's linear update takes 0.15 ms in all.
 Validation did not cover the former residual layer, so one false update raised the served error by 31%.
 
-Current figures are in `docs/forecasting.md`. The figures here are offline, on the meters with an even index, unless they name the protocol.
+Current figures are in `docs/concepts/forecasting.md`. The figures here are offline, on the meters with an even index, unless they name the protocol.
 
 ## Designs
 

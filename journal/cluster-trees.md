@@ -4,7 +4,7 @@
 every cluster. [Static models](shared-tree.md) promised that a tree per cluster would lower the busiest
 device's bytes by 40 to 53%, and the mean by 12 to 15%. They charged no request, handshake or repair.
 
-Three designs now run in the real protocol. [Aggregation modes](../docs/aggregation.md) describes them and
+Three designs now run in the real protocol. [Aggregation modes](../docs/concepts/rounds.md) describes them and
 has the comparison at commit `b1d8b70`. Figures below are simulated on wisun-150 unless marked.
 
 ## Decision: the shared tree stays the default, on both kinds of links

@@ -41,4 +41,4 @@ A radio query can outlast an HTTP timeout, so the API answers `pending` after a 
 
 Queries share the radio with waves. With 150 devices and rounds of 30 s, a round's waves took 7.7 and 8.3 s in two seeds without queries, 8.6 and 8.3 s with one query per 5 s,
 and 8.7 and 8.6 s under a flood at the rate limit. Under that flood in a test, no wave timed out and no vote was lost. Holding queries during waves would starve them where rounds follow each other
-without a pause, so it was not built. The times and bytes per query are in `docs/gateway.md`.
+without a pause, so it was not built. The times and bytes per query are in `docs/operating/gateway.md`.

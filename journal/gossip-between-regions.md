@@ -76,7 +76,7 @@ with landmarks that are renewed once a centroid moves, they had 8 (0.996). The r
   take almost no donor. The candidates therefore win if they are within the existing limit of 3%. That still refuses half of the donors, so the halfway model is a second candidate.
 - Averaging does nothing for a young cluster, whose equals are as ignorant. It gained nothing for `mlp` (0.999 alone, 1.000 with it).
 
-Through the protocol, with validation and clusters of about 25 members ([the table](../docs/groups.md#measurements)), averaging gains less. The mean error rose by 0.1 and 0.2%, which one seed cannot tell from
+Through the protocol, with validation and clusters of about 25 members ([the table](../docs/concepts/groups.md#measurements)), averaging gains less. The mean error rose by 0.1 and 0.2%, which one seed cannot tell from
 noise. On households, the worst group fell from 1.013 to 1.008 and the disagreement from 6.3 to 4.4%; on `regional`, neither moved. It is on by default for the smallest clusters and for consistency, not for the mean.
 Only a cluster's equal or larger peer is a partner, so a rare kind's 4 members do not pull on 5,000.
 

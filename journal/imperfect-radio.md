@@ -7,7 +7,7 @@ device 5 rounds behind and two P4 violations. On the imperfect meshes, 92.5 to 1
 saved, a first model took up to 1,140 s, rounds 71 to 127 s, and the mean device sent 14 to 20 kB. Without
 planned uplinks, a first model on good links took 122 s instead of 42 s.
 
-All figures are simulated. [The tree](../docs/tree.md#figures) has the current ones, and
+All figures are simulated. [The tree](../docs/concepts/mesh.md#figures) has the current ones, and
 [fewer rules in the mesh layer](mesh-rules.md) continues this entry.
 
 ## Causes, in the order found

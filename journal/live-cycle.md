@@ -7,7 +7,7 @@ forecasts took 6.2 and 6.7 s, with a p99 of 229 ms and 51.6 kB.
 
 Unless marked, figures are measured once on a shared machine, where the same code takes up to 1.8
 times as long when the other cores are busy. Ratios are therefore medians of 31 pairs that alternate
-both versions in one process. Current figures are in `docs/serving.md`.
+both versions in one process. Current figures are in `docs/concepts/serving.md`.
 
 ## Forecasts
 

@@ -44,7 +44,7 @@ The other 13 took 4 epochs, each during a fault or within 2 s of its end.
 ## 1,000 machines at fe45812
 
 The run was expected to confirm that rehearsal, and did so only for the time to model. The figures are in
-[the benchmarks](../docs/benchmarks.md#many-machines). No node failed, every fault began within 0.05 s everywhere,
+[the benchmarks](../docs/reference/benchmarks.md#many-machines). No node failed, every fault began within 0.05 s everywhere,
 and no link timed out before the faults. All 203,310 forecasts and posts of the three runs without faults succeeded.
 
 | Figure | 3afdbbf, an earlier run | fe45812 |

@@ -49,7 +49,7 @@ link, and the beacon that withdrew it was never sent. The parent then waited for
 With 1.6 s, one lost flight of a handshake cost 3 more handshakes, and 200 devices on good links opened 223 sessions.
 
 On seed 31 with 20,000 devices, the variant before the chosen one took 353, 369, 397 and 469 s on `regional`, `streets`, `bridges` and `feeders`. Release 0.4.0 took 532, 575,
-866 and 661 s. Each of the four repeated its choice wave. [Benchmarks](../docs/benchmarks.md#surveyed-links) has the result without choice waves, which misses 0.6 in 4 of 16 runs.
+866 and 661 s. Each of the four repeated its choice wave. [Benchmarks](../docs/reference/benchmarks.md#surveyed-links) has the result without choice waves, which misses 0.6 in 4 of 16 runs.
 
 Some trunk links with a cost of 4 to 6 hops stay in the tree, held by the plan's bonus and by the mean of the samples. Withdrawing both for a lossy
 parent gained nothing: 154 against 146 s in 4 runs of 2,000 devices.

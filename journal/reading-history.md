@@ -1,7 +1,7 @@
 # Reading large, foreign and live histories
 
 All figures are measured on a 32-core AMD EPYC virtual machine with other work running, one run each.
-Current end-to-end figures are in `docs/own-data.md`.
+Current end-to-end figures are in `docs/getting-started/own-data.md`.
 
 ## A 2 GB file on a node limited to 100 MB
 

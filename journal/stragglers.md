@@ -52,7 +52,7 @@ Wrong guesses:
 
 A second design flushed the collect wave at 1.1 times the second longest of the last 8. Its ratios (kill 0.9 to 1.0, return
 0.4 to 0.9, crash loop 1.5 to 2.2, proposer 1.1 to 1.4) came with normal gaps of 2 to 11 s, and are within the noise of the
-[default's](../docs/slow-nodes.md#figures). It discards the updates of whichever healthy node is last, so it was not kept.
+[default's](../docs/operating/operations.md#figures). It discards the updates of whichever healthy node is last, so it was not kept.
 
 ## A deadline per awaited neighbor
 

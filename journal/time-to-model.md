@@ -1,7 +1,7 @@
 # Time to model at 400,000 devices
 
 Measured with `benchmarks/time_to_model.py --devices 400000 --nodes 32`. Runs on the shared host vary by
-20% and more, so only changes beyond that count. `docs/benchmarks.md` has the current figures.
+20% and more, so only changes beyond that count. `docs/reference/benchmarks.md` has the current figures.
 
 A profile of one node with 12,500 devices, over a bootstrap and two rounds (33 s), gave: updates 13.3 s,
 protocol 6.7 s, idle 5.1 s, signatures with data generation 4.3 s, garbage collection 1.1 s.

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Provisions one run on many machines: a fleet, and one archive per node. See docs/benchmarks.md.
+# Provisions one run on many machines: a fleet, and one archive per node. See docs/reference/benchmarks.md.
 set -eu
 if [ $# -lt 4 ]; then
     echo "usage: $0 RUN_DIRECTORY HOSTS_FILE DEVICES_PER_MACHINE SEED [REGION_SIZE]" >&2

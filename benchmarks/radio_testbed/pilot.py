@@ -1,4 +1,4 @@
-"""Runs the code blocks of docs/pilot.md on five sensors of the radio testbed.
+"""Runs the code blocks of docs/getting-started/pilot.md on five sensors of the radio testbed.
 
     python -m benchmarks.radio_testbed.pilot [--addresses ipv6]
 
@@ -24,7 +24,7 @@ from benchmarks.radio_testbed.fleet import (
 )
 from meshfl.api import connect_fleet
 
-PILOT_PATH = Path(__file__).parents[2] / "docs/pilot.md"
+PILOT_PATH = Path(__file__).parents[2] / "docs/getting-started/pilot.md"
 DEVICE_IDS = [f"pole-{number}" for number in range(1, 6)]
 # The row of the device to which the last block posts.
 POSTING_NODE = 2

@@ -30,4 +30,4 @@ have the same kind of input, and need the opposite result.
 - Waiting for a second post, or deleting corrections altogether, leaves the origin in the future after every real
   correction. Those are likelier than a late load for just the hour that a wrong clock shows.
 
-It is a limit in docs/guarantees.md, which `test_a_late_load_for_the_hour_of_a_wrong_clock_counts_as_a_correction` asserts.
+It is a limit in docs/concepts/guarantees.md, which `test_a_late_load_for_the_hour_of_a_wrong_clock_counts_as_a_correction` asserts.

@@ -15,7 +15,7 @@ through the table, covers both stores and repeats.
 view, as here. A flipped bit in that list passed every verification, and stopped the node at a later write. The check
 now runs inside a transaction that creates a table and is rolled back.
 
-**Cost.** The start time grows with the stores; see [the node reference](../../docs/node.md#data-directory). Reading a
+**Cost.** The start time grows with the stores; see [the node reference](../../docs/reference/node.md#data-directory). Reading a
 device's newest chunk takes 17 to 29 µs instead of 11 to 17 (three alternating runs, 128,000 rows, a busy machine).
 
 **Later.** A damaged cell count or child pointer [still hid rows](hidden-state-rows.md) from a running node.

@@ -23,7 +23,7 @@ def find_structs(annotation):
 
 
 def test_privacy_page_lists_every_wire_field():
-    section = (ROOT / "docs/privacy.md").read_text().split("## Wire fields")[1]
+    section = (ROOT / "docs/concepts/privacy.md").read_text().split("## Wire fields")[1]
     rows = re.findall(r"^\| (\w+) \|([^|]*)\|", section, re.MULTILINE)[1:]
     documented = {name: set(re.findall(r"`(\w+)`", fields)) for name, fields in rows}
     types = find_structs(Message | BorderMessage | EpochRecord)
@@ -31,6 +31,6 @@ def test_privacy_page_lists_every_wire_field():
 
 
 def test_guarantees_page_names_existing_tests():
-    paths = re.findall(r"`(tests/[\w/.]+)`", (ROOT / "docs/guarantees.md").read_text())
+    paths = re.findall(r"`(tests/[\w/.]+)`", (ROOT / "docs/concepts/guarantees.md").read_text())
     assert paths
     assert [path for path in paths if not (ROOT / path).exists()] == []

@@ -1,4 +1,7 @@
-"""Forks by unmarked old disks and by two running copies of a voter; see docs/forks.md."""
+"""Forks by unmarked old disks and by two running copies of a voter.
+
+See docs/operating/recovery.md.
+"""
 
 import copy
 from itertools import product

@@ -1,4 +1,4 @@
-"""Runs the code blocks of docs/forecasters-guide.md in their order."""
+"""Runs the code blocks of docs/getting-started/forecasters-guide.md in their order."""
 
 import csv
 import json
@@ -84,7 +84,7 @@ def is_serving(state_directory):
 )
 def test_the_guide_runs(tmp_path):
     actual_total_kw = write_inputs(tmp_path)
-    text = (ROOT / "docs/forecasters-guide.md").read_text()
+    text = (ROOT / "docs/getting-started/forecasters-guide.md").read_text()
     blocks = re.findall(r"^```(sh|python)\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     options, fleet_process = {"cwd": tmp_path, "env": environment}, None

@@ -26,7 +26,7 @@ def draw_faults(seed, node_count, **options):
 
 
 def test_documented_example_loads(tmp_path):
-    manual = (Path(__file__).parents[2] / "docs/faults.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs/reference/faults.md").read_text()
     path = tmp_path / "faults.toml"
     path.write_text(re.search(r"```toml\n(.*?)```", manual, re.DOTALL)[1])
     expected = Crash(targets=("proposer",), at_round=2, at_phase="commit", duration_seconds=3)

@@ -353,7 +353,7 @@ async def test_a_concurrent_backfill_after_a_correction_hides_no_reading(tmp_pat
 async def test_a_late_load_for_the_hour_of_a_wrong_clock_counts_as_a_correction(
     tmp_path, monkeypatch
 ):
-    """A limit in docs/guarantees.md: the later readings are reported, and return with the clock."""
+    """A documented limit: the later readings are reported, and return with the clock."""
     now = end = START + 4 * DAY
     monkeypatch.setattr("time.time", lambda: now)
     async with ReadingNode(tmp_path / "store") as node:
@@ -492,7 +492,7 @@ async def test_a_file_that_is_corrected_hours_later_sets_future_posts_aside(tmp_
 async def test_a_corrected_file_that_regains_its_end_counts_as_the_former_one(
     tmp_path, monkeypatch
 ):
-    """A limit in docs/guarantees.md: the future post is used until the device posts again."""
+    """A documented limit: the future post is used until the device posts again."""
     now = FIRST_TIMESTAMP
     monkeypatch.setattr("time.time", lambda: now)
     later_history = Series(FIRST_TIMESTAMP // 900 - 768, HISTORIES[0].values)

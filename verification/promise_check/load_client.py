@@ -27,7 +27,7 @@ from meshfl.client.node import build_headers, read_token
 from verification.promise_check.record import Exchange
 
 REQUEST_TIMEOUT_SECONDS = 5
-# A listing over the mesh takes radio time. docs/http-api.md allows it 60 s.
+# A listing over the mesh takes radio time. docs/reference/http-api.md allows it 60 s.
 MESH_LISTING_TIMEOUT = aiohttp.ClientTimeout(total=60)
 WRITERS_PER_NODE = 2
 READING_INTERVAL = timedelta(minutes=15)

@@ -15,7 +15,8 @@ def run_simulate(
         str,
         typer.Option(
             metavar="NAME",
-            help="lan, wisun-150, wisun-50, wisun-150-imperfect, or another of docs/simulator.md.",
+            help="lan, wisun-150, wisun-50, wisun-150-imperfect, or another profile of "
+            "docs/reference/simulator.md.",
         ),
     ] = "lan",
     nodes: Annotated[

@@ -1,4 +1,4 @@
-"""The format of a fault schedule, as read from a --faults file. See docs/faults.md."""
+"""The format of a fault schedule, as read from a --faults file. See docs/reference/faults.md."""
 
 from pathlib import Path
 from typing import Annotated, Literal
@@ -188,5 +188,5 @@ def load_schedule(path: Path) -> FaultSchedule:
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InputError(
             f"cannot read the fault schedule {path}: {error}. It must be TOML, or JSON in a "
-            "*.json file, with the fields listed in docs/faults.md"
+            "*.json file, with the fields listed in docs/reference/faults.md"
         ) from error
