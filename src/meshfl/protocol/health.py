@@ -46,7 +46,7 @@ INTERVAL_SECONDS_PER_VOTER = 0.001
 
 
 class DeviceProblem(WireStruct, frozen=True, order=True):
-    """The fields are in order of severity."""
+    """One unhealthy device. The fields are in order of severity."""
 
     has_failing_disk: bool
     lag_rounds: Count
@@ -60,6 +60,8 @@ class DeviceProblem(WireStruct, frozen=True, order=True):
 
 
 class Health(WireStruct, frozen=True):
+    """Device counts by state, problem and release, and scale-free errors by cluster."""
+
     # In the order of COUNT_NAMES.
     counts: Annotated[
         tuple[Count, ...], Meta(min_length=len(COUNT_NAMES), max_length=len(COUNT_NAMES))
@@ -77,6 +79,8 @@ class Health(WireStruct, frozen=True):
 
 
 class HealthGroup(WireStruct, frozen=True):
+    """The health of devices that wait for the same outcome of the round."""
+
     health: Health
     # The cluster and the present state of devices whose state the next record decides. `health`
     # describes them as training, and lists some in `worst` even if they have no other problem.

@@ -27,6 +27,8 @@ Segment = tuple[int, int]
 
 
 class Lineage(Struct, frozen=True, array_like=True):
+    """A chain's changes of proposer and fleet-wide restarts, which reveal forks."""
+
     # The newest last. One starts unless a record directly follows its proposer's previous one.
     proposer_segments: tuple[Segment, ...] = ()
     gap_segments: tuple[Segment, ...] = ()

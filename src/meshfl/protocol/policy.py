@@ -33,10 +33,14 @@ SettingValues = tuple[tuple[str, bool | int | float | str], ...]
 
 
 class SetSettings(Struct, frozen=True, tag="set"):
+    """Changes fleet settings."""
+
     values: SettingValues
 
 
 class SetFrozen(Struct, frozen=True, tag="freeze"):
+    """Freezes or resumes clusters."""
+
     is_frozen: bool
     # None stands for all clusters.
     cluster_id: str | None = None
@@ -92,6 +96,8 @@ class LinkedDirective(Struct, frozen=True):
 
 
 class Policy(Struct, frozen=True, array_like=True):
+    """The effect of the operator's signed changes."""
+
     # The directives with a lower sequence number are applied.
     change_count: int = 0
     # These replace the values of node.toml.

@@ -21,6 +21,8 @@ class SealStep(IntEnum):
 
 
 class SealMessage(WireStruct, frozen=True, tag=70):
+    """The nonces that a node exchanges with a neighbor around a planned restart."""
+
     step: SealStep
     seal_nonce: int
     boot_nonce: int

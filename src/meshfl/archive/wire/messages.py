@@ -23,6 +23,8 @@ VersionKey = tuple[Count, str]
 
 
 class ArchivedVersion(WireStruct, frozen=True):
+    """A saved version with its holders and, on request, its model."""
+
     version: Version
     witnesses: tuple[str, ...]
     validation_loss: float | None
@@ -57,7 +59,7 @@ class VersionQuery(WireStruct, frozen=True, tag=75):
 
 
 class SearchReply(WireStruct, frozen=True, tag=43):
-    """Answers a SearchRequest."""
+    """Answers a RangeRequest or a VersionQuery."""
 
     nonce: int
     versions: tuple[ArchivedVersion, ...] = ()

@@ -14,6 +14,8 @@ class Witness(WireStruct, frozen=True):
 
 
 class ReplicaReport(WireStruct, frozen=True):
+    """The rounds of each chain that one replica stores."""
+
     location: int
     device_index: Count
     # By cluster, the round up to which the replica lacks none.
@@ -21,7 +23,7 @@ class ReplicaReport(WireStruct, frozen=True):
 
 
 class ArchiveReport(WireStruct, frozen=True):
-    """See meshfl.archive.reports."""
+    """The rounds that a subtree's nodes store; see meshfl.archive.reports."""
 
     coverage: RoundCoverage | None = None
     replicas: tuple[ReplicaReport, ...] = ()

@@ -22,6 +22,8 @@ class SumRequest(WireStruct, frozen=True, tag=81):
 
 
 class SumReply(WireStruct, frozen=True, tag=82):
+    """A subtree's sum of one cluster's updates. From a leaf, it is one device's update."""
+
     cluster_index: ClusterIndex
     wave_id: int
     # None if the sender is no longer the receiver's child.

@@ -30,6 +30,8 @@ Catalog = Annotated[tuple[CatalogEntry, ...], Meta(max_length=MAX_GROUP_COUNT)]
 
 
 class CatalogOffer(WireStruct, frozen=True, tag=110):
+    """A region's catalog of groups, for an adjacent region."""
+
     catalog: Catalog
     # The sender does not know that the receiver has the same catalog.
     needs_reply: bool
@@ -44,6 +46,8 @@ class ModelQuery(WireStruct, frozen=True, tag=111):
 
 
 class ModelOffer(WireStruct, frozen=True, tag=112):
+    """A saved version's model, in answer to a ModelQuery."""
+
     # The cluster of the query.
     cluster_id: ClusterId
     model: bytes

@@ -23,7 +23,7 @@ GroupIndex = Annotated[int, Meta(ge=0, lt=MAX_GROUP_COUNT)]
 
 
 class BorderReport(WireStruct, frozen=True):
-    """Merged by meshfl.groups.reports."""
+    """A subtree's border contacts, and its members that fit another group or are new."""
 
     # By the name of the adjacent region, those that are up first.
     contacts: dict[str, Contacts] | None = None

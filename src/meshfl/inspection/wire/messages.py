@@ -41,6 +41,8 @@ FailureCause = Literal[
 
 
 class DeviceQuery(WireStruct, frozen=True, tag=1):
+    """Asks a device for a DeviceReport."""
+
     index: DeviceIndex
 
 
@@ -72,6 +74,8 @@ class RegionRequest(WireStruct, frozen=True, tag=4):
 
 
 class DeviceReport(WireStruct, frozen=True, tag=1):
+    """One device's status. Its reason quotes no file and no load."""
+
     device_id: str
     state: State
     reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None
@@ -92,6 +96,8 @@ class AbsenceBounds(WireStruct, frozen=True):
 
 
 class AbsencePage(WireStruct, frozen=True, tag=2):
+    """Indexes of absent voters, grouped by the duration of their absence."""
+
     # Device indexes in the encoding of meshfl.protocol.index_runs.
     groups: tuple[tuple[AbsenceBounds, bytes], ...]
     # The `start_index` of the next page; None after the last.
@@ -102,6 +108,8 @@ class AbsencePage(WireStruct, frozen=True, tag=2):
 
 
 class QueryFailure(WireStruct, frozen=True, tag=3):
+    """Why a query did not reach its target."""
+
     cause: FailureCause
     # For "link_down", the two ends of the link, the one nearer to the root first.
     link: tuple[int, int] = (NO_DEVICE, NO_DEVICE)
@@ -110,10 +118,14 @@ class QueryFailure(WireStruct, frozen=True, tag=3):
 
 
 class BorderList(WireStruct, frozen=True, tag=4):
+    """The names of the adjacent regions."""
+
     regions: tuple[str, ...]
 
 
 class RegionResponse(WireStruct, frozen=True, tag=5):
+    """The HTTP response to a RegionRequest. It holds no reading or forecast."""
+
     status: Annotated[int, Meta(ge=200, lt=600)]
     is_json: bool
     body: ForwardedBody
@@ -132,6 +144,8 @@ def get_target_index(query: Query) -> int:
 
 
 class InspectionRequest(WireStruct, frozen=True, tag=100):
+    """An operator's query, on its way from a gateway through the root."""
+
     nonce: int
     # The request has passed the root. A device can be on both parts of its path.
     is_descending: bool
@@ -139,6 +153,8 @@ class InspectionRequest(WireStruct, frozen=True, tag=100):
 
 
 class InspectionReply(WireStruct, frozen=True, tag=101):
+    """The result of an InspectionRequest, on its way back."""
+
     # As in the request that the sender received.
     nonce: int
     is_descending: bool
@@ -146,11 +162,15 @@ class InspectionReply(WireStruct, frozen=True, tag=101):
 
 
 class BorderRequest(WireStruct, frozen=True, tag=120):
+    """Carries a RegionRequest over a border link."""
+
     nonce: int
     request: RegionRequest
 
 
 class BorderReply(WireStruct, frozen=True, tag=121):
+    """Carries a BorderRequest's result back."""
+
     nonce: int
     result: RegionResponse | QueryFailure
 

@@ -5,7 +5,7 @@ from meshfl.protocol.wire import ClusterIndex, WireStruct
 
 
 class Signature(WireStruct, frozen=True, tag=3):
-    """Sent on tree links only."""
+    """A device's signature: distillation errors on public probes. Sent on tree links only."""
 
     signature: bytes
     # The sender lacks the receiver's signature.

@@ -25,6 +25,8 @@ SlowMemberCounts = dict[tuple[ClusterIndex, Count, bool], Count]
 
 
 class ChoiceAnswer(WireStruct, frozen=True, tag=16):
+    """The devices that choose each cluster of a planned partition."""
+
     # The devices that chose a cluster, also by cluster index.
     votes: Votes = Votes()
 
@@ -37,7 +39,7 @@ class LevelSupport(WireStruct, frozen=True):
 
 
 class MembershipReport(WireStruct, frozen=True):
-    """Merged by meshfl.membership.survey.merge_membership_reports."""
+    """The membership part of a CollectAnswer; see meshfl.membership.survey."""
 
     survey: Survey | None = None
     slow_member_counts: SlowMemberCounts | None = None

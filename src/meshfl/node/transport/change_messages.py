@@ -64,6 +64,8 @@ class Request(WireStruct, frozen=True, tag=1):
 
 
 class Chunk(WireStruct, frozen=True, tag=2):
+    """Encoded signed changes, in answer to a Request."""
+
     request: Request
     # Each part ends a change, except the last one if `is_truncated`.
     parts: list[bytes]
@@ -78,6 +80,8 @@ class RevocationRequest(WireStruct, frozen=True, tag=3):
 
 
 class RevocationChunk(WireStruct, frozen=True, tag=4):
+    """A part of a revocation, in answer to a RevocationRequest."""
+
     request: RevocationRequest
     part: bytes
     is_truncated: bool = False
@@ -94,6 +98,8 @@ class Offer(WireStruct, frozen=True, tag=5):
 
 
 class Search(WireStruct, frozen=True, tag=6):
+    """Asks for the enrollment bodies of some devices."""
+
     serial: Count
     number: Count
     # From encode_set: device indexes.
@@ -103,12 +109,16 @@ class Search(WireStruct, frozen=True, tag=6):
 
 
 class SearchResult(WireStruct, frozen=True, tag=7):
+    """The enrollment bodies that a Search found."""
+
     serial: Count
     number: Count
     bodies: list[bytes]
 
 
 class Receipt(WireStruct, frozen=True, tag=8):
+    """Acknowledges an Offer."""
+
     serial: Count
     # From encode_set: those `indexes` of an Offer whose bodies the sender must hold, but lacks.
     missing: bytes = b""

@@ -35,10 +35,14 @@ logger = logging.getLogger(__name__)
 
 
 class Challenge(WireStruct, frozen=True, tag=1):
+    """Asks a peer for its boot identifier, to detect a second running copy."""
+
     nonce: int
 
 
 class Response(WireStruct, frozen=True, tag=2):
+    """The sender's boot identifier, in answer to a Challenge."""
+
     nonce: int
     boot_id: int
     # None unless this boot has met a fork.

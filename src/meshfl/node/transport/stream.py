@@ -65,6 +65,8 @@ logger = logging.getLogger(__name__)
 
 
 class Greeting(Struct, frozen=True, omit_defaults=True):
+    """The first frame of a stream connection."""
+
     wire_format_version: int
     fleet_id: Annotated[str, Meta(max_length=256)]
     connection_id: Annotated[bytes, Meta(max_length=16)]

@@ -48,7 +48,10 @@ logger = logging.getLogger(__name__)
 
 
 class PeerStatus(Struct, frozen=True, array_like=True):
-    """Sent on each change. A new link starts with these defaults at both ends."""
+    """A node's share of CPU time and its suspension, sent on each change.
+
+    A new link starts with these defaults at both ends.
+    """
 
     generation: Count = 0
     # Set while the sender is starved and no peer needs it; see StarvationDetector.

@@ -13,6 +13,8 @@ class Comparison(WireStruct, frozen=True):
 
 
 class ClusterSum(WireStruct, frozen=True):
+    """The sum of one cluster's updates in a subtree."""
+
     cluster_index: ClusterIndex
     # Members that answered, and the sampled ones among them that have too little history to train.
     member_count: Count
@@ -38,7 +40,7 @@ class TrialFailures(WireStruct, frozen=True):
 
 
 class TrainingReport(WireStruct, frozen=True):
-    """Merged by meshfl.rounds.report_merger."""
+    """The training part of a CollectAnswer; see meshfl.rounds.report_merger."""
 
     # In ascending cluster index.
     sums: tuple[ClusterSum, ...] = ()

@@ -31,6 +31,8 @@ class Issue(WireStruct, frozen=True):
 
 
 class SignedIssue(WireStruct, frozen=True):
+    """An Issue with the operator's signature."""
+
     issue: Issue
     # The number of the run of `meshfl fleet weather` that signed it. Later runs have higher ones.
     publication: Count
@@ -45,6 +47,8 @@ class Announcement(WireStruct, frozen=True):
 
 
 class WeatherNotice(WireStruct, frozen=True, tag=130):
+    """Announces new weather, and the hop count to its gateway."""
+
     announcement: Announcement
     # The number of borders between the sender's region and the nearest gateway.
     distance: Annotated[int, Meta(ge=0, le=UNKNOWN_DISTANCE)]
