@@ -6,14 +6,16 @@ recurs is a switched load, and what has not ended may be a step. Forecasts do no
 """
 
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.analog.reductions import compute_median
-from meshfl.learning.arrays import Floats
+from meshfl.learning.arrays import Floats, count_steps
 from meshfl.learning.calendar import Calendar, count_slots
 from meshfl.learning.error_codes import remove_error_codes
+from meshfl.learning.order_statistics import find_jump_rows
 from meshfl.learning.window import build_batch_calendar, find_readings
 from meshfl.readings.series import SeriesBatch
 
@@ -31,7 +33,18 @@ _Mask = NDArray[np.bool_]
 def remove_ended_faults(batch: SeriesBatch, horizon: int) -> None:
     """Replace the faults and error codes in `batch` with NaN, in place."""
     day_steps = count_slots(batch.step_seconds)
-    remove_error_codes(batch.values, day_steps, _MIN_REMAINING_DAYS * day_steps)
+    magnitudes = np.abs(batch.values)
+    # An error code is such a jump too.
+    is_suspect_row = count_steps(magnitudes == 0) >= 2
+    is_suspect_row[find_jump_rows(magnitudes, _MIN_FAULT_RATIO)] = True
+    if len(rows := np.flatnonzero(is_suspect_row)):
+        suspects = replace(batch, values=batch.values[rows])
+        remove_error_codes(suspects.values, day_steps, _MIN_REMAINING_DAYS * day_steps)
+        _remove_faults(suspects, horizon)
+        batch.values[rows] = suspects.values
+
+
+def _remove_faults(batch: SeriesBatch, horizon: int) -> None:
     ordered = np.sort(np.abs(batch.values))
     lower, upper, is_known = ordered[:, :-2], ordered[:, 1:-1], ordered[:, 2:] >= 0
     is_jump = (upper / _MIN_FAULT_RATIO > lower) & (lower > 0) & is_known

@@ -6,7 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.clustering.encoding import Floats, Indexes
-from meshfl.learning.arrays import count_steps, pad_steps, select_order_statistics, sum_steps
+from meshfl.learning.arrays import count_steps, pad_steps, sum_steps
+from meshfl.learning.order_statistics import select_order_statistics
 
 
 class StandardizedLoads(NamedTuple):
@@ -23,15 +24,6 @@ def _compute_ranks(is_valid: NDArray[np.bool_], levels: list[float]) -> Indexes:
     """Return [device, level]: the rank of each quantile among the valid values."""
     last_ranks = np.maximum(count_steps(is_valid) - 1, 0)
     return np.asarray(np.rint(last_ranks[:, None] * levels), np.intp)
-
-
-def _compute_upper_quantile(magnitudes: Floats, level: float) -> Floats:
-    """Return [device, 1], ignoring NaN. This reorders `magnitudes`, which have no sign bit."""
-    ranks = _compute_ranks(magnitudes == magnitudes, [level])
-    keys, min_rank = magnitudes.view(np.int32), ranks.min()
-    keys.partition(min_rank, axis=1)
-    keys[:, min_rank:].sort(axis=1)
-    return magnitudes[np.arange(len(keys))[:, None], ranks]
 
 
 def _measure_run_lengths(is_repeat: NDArray[np.bool_]) -> Indexes:
@@ -67,7 +59,8 @@ def _remove_defects(values: Floats, step_seconds: int) -> Floats:
     if len(rows):
         quanta[rows, 0] = np.where(magnitudes[rows] > 0, magnitudes[rows], np.inf).min(axis=1)
         values[rows] = _mask_stuck_readings(values[rows], step_seconds)
-    limit = 2.5 * np.maximum(_compute_upper_quantile(magnitudes, 0.9), quanta)
+    ranks = _compute_ranks(magnitudes == magnitudes, [0.9])
+    limit = 2.5 * np.maximum(select_order_statistics(magnitudes, ranks), quanta)
     rises, falls = steps > limit, steps < -limit
     values[:, 1:-1][rises[:, :-1] & falls[:, 1:] | falls[:, :-1] & rises[:, 1:]] = np.nan
     return quanta
@@ -79,13 +72,13 @@ def standardize_loads(values: Floats, step_seconds: int) -> StandardizedLoads:
     values[~np.isfinite(values)] = np.nan
     quanta = _remove_defects(values, step_seconds)
     is_valid = np.isfinite(values)
-    quantiles = select_order_statistics(values, _compute_ranks(is_valid, [0, 0.02, 0.98, 1]))
-    minimum, low, high, maximum = quantiles.T[:, :, None]
+    low, high = select_order_statistics(values, _compute_ranks(is_valid, [0.02, 0.98])).T[..., None]
     # A load that is rarely on consists of its extreme values.
-    low, high = np.where(high > low, [low, high], [minimum, maximum])
+    for row in np.flatnonzero(high <= low):
+        low[row], high[row] = np.fmin.reduce(values[row]), np.fmax.reduce(values[row])
     margin, scale = (high - low) / 4, np.maximum(np.maximum(high, -low), 1e-30)
-    loads = np.fmax(values, low - margin)
-    np.fmin(loads, high + margin, out=loads)
+    loads = values.clip(low - margin, high + margin)
+    loads[~is_valid] = 0
     is_outlier = is_valid & (loads != values)
     if is_outlier.any():
         # Outliers that last under three steps are spikes: two in a row, or one beside a gap.

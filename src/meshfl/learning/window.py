@@ -9,11 +9,11 @@ from numpy.typing import NDArray
 
 from meshfl.learning.arrays import (
     Floats,
-    select_order_statistics,
     stack_leads,
     sum_steps,
 )
 from meshfl.learning.calendar import Calendar, build_calendar
+from meshfl.learning.order_statistics import select_order_statistics
 from meshfl.readings.series import MAX_PLAUSIBLE_LOAD_KW, SeriesBatch
 
 # A model sees this many of the newest steps: 28 days at 15 minutes.
