@@ -20,7 +20,6 @@ def create_workload(request, prepared=None):
     buffer = load_buffer(request.fleet_directory, request.devices, train_fraction=1, **timing)
     workload = PacedWorkload(request.settings, buffer)
     if prepared:
-        buffer.take_histories(prepared.buffer)
         workload.add_signatures(prepared.signatures)
     return workload, buffer
 

@@ -1,4 +1,6 @@
+import tracemalloc
 from datetime import datetime
+from itertools import islice
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -6,10 +8,11 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from meshfl.errors import InputError
-from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
+from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer, load_buffer
 from meshfl.readings.log import ReadingLog
 from meshfl.readings.posted import build_entries
 from meshfl.readings.sources import FileSource
+from meshfl.synthetic.generator import generate_fleet
 from tests.readings.files import (
     DAY,
     START,
@@ -213,3 +216,27 @@ def test_a_long_gap_after_sparse_readings_restores_a_released_history(fleet_path
         buffer.add_readings(0, [timestamp], [1])
     buffer.add_readings(1, timestamps, np.ones(5))
     assert [buffer.get_window(device).count_readings() for device in (0, 1)] == [385, 385]
+
+
+def test_large_buffer_expands_a_recipe_again_instead_of_keeping_it(tmp_path):
+    fleet = generate_fleet(tmp_path / "fleet", 2100, scenario="late-start")
+    timing = {"train_fraction": 0.8, "step_seconds": 900, "time_zone": "UTC"}
+    devices = dict(enumerate(fleet.device_ids))
+    large, small = (
+        load_buffer(fleet.path, dict(islice(devices.items(), count)), **timing)
+        for count in (2100, 200)
+    )
+    for buffer in large, small:
+        buffer.add_readings(7, [buffer.get_window(7).end_step * 900], [1.5])
+    for _ in range(2):
+        pairs = zip(large.get_batches(range(200)), small.get_batches(range(200)), strict=True)
+        for (actual_devices, actual), (expected_devices, expected) in pairs:
+            assert (actual_devices, actual.first_step) == (expected_devices, expected.first_step)
+            assert_array_equal(actual.values, expected.values)
+    tracemalloc.start()
+    try:
+        assert sum(len(members) for members, _ in large.get_batches(range(200, 600))) == 400
+        retained_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert retained_bytes < 400 * 1000

@@ -1,6 +1,6 @@
-"""Expands a new node's readings and computes their signatures before its directory exists.
+"""Computes a new node's signatures before its directory exists.
 
-Neither depends on the mesh, so both can run while `meshfl up` plans the tree.
+They do not depend on the mesh, so this can run while `meshfl up` plans the tree.
 """
 
 from collections.abc import Callable
@@ -26,7 +26,6 @@ class ReadingRequest(Struct, frozen=True):
 
 class PreparedReadings(NamedTuple):
     request: ReadingRequest
-    buffer: ReadingBuffer
     # By device index. Devices that the preparation did not reach are absent.
     signatures: dict[int, bytes | None]
 
@@ -53,4 +52,4 @@ def prepare_readings(
     while len(signatures) < len(indexes) and not should_stop():
         batch = indexes[len(signatures) : len(signatures) + workload.batch_size]
         signatures.update(zip(batch, workload.compute_signatures(batch), strict=True))
-    return PreparedReadings(request, buffer, signatures)
+    return PreparedReadings(request, signatures)
