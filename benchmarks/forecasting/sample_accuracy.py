@@ -1,4 +1,4 @@
-"""Served error of one large cluster that trains a rotating sample, over that of training all.
+"""Served error of one large cluster that trains a rotating sample, over that of a larger one.
 
 The cluster holds residential devices and, with --subgroup-fraction, a few of another kind. Samples,
 updates and evaluation are the product's; every candidate is committed, without the protocol.
@@ -19,6 +19,7 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[2]))
 
 from benchmarks.forecasting.forecast_accuracy import load_workload, train_round
+from meshfl.protocol.settings import FleetSettings
 from meshfl.report.evaluation import evaluate_models, sample_devices
 from meshfl.rounds.sampling import compute_training_stride, is_sampled
 from meshfl.synthetic.generator import generate_fleet
@@ -57,7 +58,7 @@ def round_member_count(member_count):
     return 2 ** (member_count.bit_length() - 1)
 
 
-def train_cluster(workload, rows, sample_size, round_count, trains_all):
+def train_cluster(workload, rows, sample_size, round_count):
     """Return the model, and the CPU microseconds of training per member and round."""
     stride = compute_training_stride(len(rows), None, sample_size)
     member_count = round_member_count(len(rows) // stride)
@@ -65,9 +66,7 @@ def train_cluster(workload, rows, sample_size, round_count, trains_all):
     for round_number in range(1, round_count + 1):
         sample = [row for row in rows if is_sampled(row, round_number, stride)]
         if workload.aggregation.has_local_steps:
-            model = train_with_gossip(workload, rows if trains_all else sample, model, round_number)
-        elif trains_all:
-            model = train_round(workload, rows, model, round_number, round_member_count(len(rows)))
+            model = train_with_gossip(workload, sample, model, round_number)
         else:
             model = train_round(workload, sample, model, round_number, member_count)
     return model, (time.process_time() - start_time) / len(rows) / round_count * 1e6
@@ -94,20 +93,14 @@ def compare_training(arguments, seed, directory):
     groups = select_groups(fleet, arguments)
     rows = sorted(row for members in groups.values() for row in members)
     errors = []
-    for trains_all in (False, True):
-        model, microseconds = train_cluster(
-            workload, rows, settings.training_sample_size, arguments.rounds, trains_all
-        )
+    for name, size in ("sample", arguments.sample_size), ("reference", arguments.reference_size):
+        model, microseconds = train_cluster(workload, rows, size, arguments.rounds)
         errors.append(measure_errors(fleet, settings, groups, model))
-        print(
-            f"seed {seed}, {'all' if trains_all else 'sample'}: "
-            f"{microseconds:.0f} us of training per device-round",
-            flush=True,
-        )
+        print(f"seed {seed}, {name}: {microseconds:.0f} us per device-round", flush=True)
     sampled, complete = errors
     for label, error in sampled.items():
         print(
-            f"seed {seed}, {label}: sample {error:.5f}, all {complete[label]:.5f}, "
+            f"seed {seed}, {label}: sample {error:.5f}, reference {complete[label]:.5f}, "
             f"{error / complete[label] - 1:+.3%}",
             flush=True,
         )
@@ -116,7 +109,10 @@ def compare_training(arguments, seed, directory):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--model", default="linear")
+    defaults = FleetSettings(fleet_id="benchmark")
+    parser.add_argument("--model", default=defaults.model)
+    parser.add_argument("--sample-size", type=int, default=defaults.training_sample_size)
+    parser.add_argument("--reference-size", type=int, default=0, help="0 trains all members")
     parser.add_argument("--members", type=int, default=8192)
     parser.add_argument(
         "--subgroup", default="industrial-park", help="a label of the scenario skewed"
