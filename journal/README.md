@@ -149,3 +149,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The independent promise check](promise-check.md)
 - [Observing a run](run-observation.md)
 - [Result archives](result-archives.md)
+
+## Documentation
+
+- [A short manual, and a generated wire table](short-manual.md)

@@ -146,3 +146,63 @@ A forecast in a batch of 96 takes 0.7 ms at 4 leads and 2.5 ms for a day (best o
 In an earlier profile, the analogs' features took 40% of the time at 4 leads, the autoregressions 25% and the network 7%.
 Chunks of 48 rows instead of 24 gained at most 5%, and chunks of 1,600 leads instead of 800 gained 5 to 12%, for twice the temporary memory.
 The network runs on blocks of 32 leads, so that one forecast of 192 leads needs 2.4 MB.
+
+## Figures at commit 07684d0f
+
+### Accuracy
+
+Each pair is **4 leads / a day**, measured offline in one run on 4,000 origins in the last 20% of each fleet's range. Errors are
+relative to a meter's mean load. Each fleet trains as one cluster for 200 rounds. The meters are every second one, and 4 of
+OpenSTEF's 9 Dutch example substations (MPL-2.0); they and the seeds were not used for tuning.
+
+```sh
+python -m benchmarks.forecasting build SUITE FLEET --rows 1::2 --seed 9100
+python -m benchmarks.forecasting run SUITE --name 0.4.0 --parts clean events oracle   # with that release's interpreter
+python -m benchmarks.forecasting run SUITE --name cluster --rounds 200
+python -m benchmarks.forecasting run SUITE --name fallback --rounds 0
+python -m benchmarks.forecasting report SUITE --names 0.4.0 cluster fallback
+```
+
+| Fleet | MAE | Over 0.4.0 | Pinball loss over 0.4.0 | Coverage | Bias of the total | Fallback's MAE over it |
+|---|---|---|---|---|---|---|
+| Households | 0.469 / 0.680 | 0.94 / 0.99 | 0.86 / 0.96 | 79% / 79% | -6.3% / -5.8% | 1.002 / 1.006 |
+| Sums of 3 to 100 households | 0.210 / 0.265 | 1.01 / 1.01 | 0.98 / 0.99 | 80% / 77% | -2.8% / -4.4% | 1.006 / 1.028 |
+| Buildings, hourly | 0.048 / 0.064 | 0.96 / 0.96 | 0.91 / 0.93 | 82% / 80% | +0.1% / +0.4% | 1.004 / 0.998 |
+| Sums of 3 to 20 buildings | 0.019 / 0.028 | 0.96 / 0.96 | 0.90 / 0.93 | 82% / 79% | +0.1% / +0.4% | 1.003 / 0.994 |
+| Substations with solar and wind | 0.162 / 0.446 | 0.98 / 0.99 | 0.97 / 0.97 | 81% / 83% | -0.4% / -0.8% | 1.015 / 1.014 |
+
+The targets are a coverage of 77% to 83%, a bias within 3% / 6%, and a fallback within 3%. The households miss the bias at 4 leads. Without a cluster, their total is 7% / 11% too low.
+
+### Injected events
+
+Only extreme readings are screened. For the rest, the network has learned from injected events which past loads still count.
+The same benchmark injects each event below 100 times into the meters above, after 3 to 112 days of history, and forecasts from an hour to a
+week later. A score is about the error over that of an oracle that knows the event; the table gives means, with each score capped at 10.
+Kinds marked * occur in no training.
+
+| Event | Score | 0.4.0 |
+|---|---|---|
+| An added constant load | 1.22 / 1.59 | 2.24 / 3.21 |
+| A step by a factor of up to 10 | 1.16 / 1.29 | 1.30 / 1.46 |
+| An outage | 1.00 / 1.00 | 1.07 / 1.27 |
+| A reversed sign | 1.24 / 1.55 | 1.63 / 2.28 |
+| A new weekday load | 1.23 / 2.40 | 5.64 / 6.66 |
+| A new solar plant | 1.31 / 1.71 | 4.12 / 5.32 |
+| A six-day week | 1.23 / 1.80 | 2.78 / 3.34 |
+| A lone spike or zero | 0.98 / 0.99 | 1.01 / 1.00 |
+| After placeholders | 0.98 / 1.15 | 2.41 / 3.12 |
+| After a wrong scale | 1.06 / 1.15 | 1.66 / 1.94 |
+| After a stuck value | 1.00 / 1.08 | 1.17 / 1.21 |
+| After an outage | 1.03 / 1.08 | 1.17 / 1.24 |
+| After a load transfer | 1.12 / 1.38 | 1.46 / 1.87 |
+| After a long gap | 1.08 / 1.12 | 1.19 / 1.18 |
+| A new sensor's first week | 0.95 / 0.83 | 1.00 / 1.00 |
+| A ramp over days* | 1.22 / 1.96 | 1.33 / 2.07 |
+| A swapped meter* | 1.67 / 2.13 | 2.08 / 2.97 |
+| A shifted clock* | 1.41 / 1.55 | 1.52 / 1.61 |
+| Episodes with a score over 3, trained kinds | 0.6% / 4.1% | 13.3% / 19.9% |
+| The same, untrained kinds* | 4.0% / 12.0% | 5.7% / 21.3% |
+| Highest score | 11 / 18 | 3,704 / 5,848 |
+
+A smaller placeholder that a sensor repeats for an hour is followed like a step. After a day the forecast is stale.
+The README lists the known issues.

@@ -8,7 +8,7 @@ on each and 0.97 on average, and 3% below a device that trains alone.
 
 **Result.** 0.88 to 1.01 and 0.976 on the same eight runs. Six runs on data not used for tuning give 0.98 to
 1.02, and 0.996 on average. The fleet is 0.3 to 4.8% below `alone`, 2.1% on average. All three targets
-still miss. `docs/concepts/forecasting.md` has the runs.
+still miss. `docs/reference/benchmarks.md` has the runs.
 
 ## Each change by itself
 

@@ -81,3 +81,30 @@ each makes other fleets worse or gains nothing, and none can pass the oracle, wh
 | Plan the partition without the incomplete histories | 0.890 | 0.983 | 0.987 | 0.985 | `nuisance` passes 32 instead of 38 |
 | Plan it with and without them, and keep the one with more groups | 0.889 | 0.993 | 0.996 | 0.985 | Seed 1062 of `cluster_nuisance.py` falls from 0.997 to 0.994. A second partitioning at the root |
 | Move an incomplete history to a cluster that is under half as far without the weekly blocks | 0.869 | 0.994 | 0.996 | 0.985 | Aimed at the remainder above, and gained nothing |
+
+## Figures at commit 07684d0f
+
+A device refreshes its signature after each day of new readings, and moves when another cluster's
+landmark is clearly nearer. Once an abrupt change of its daily shape, level or noise has lasted a week,
+it ignores earlier readings. Other changes take up to 28 days.
+
+The proposer collects a new summary when outliers grow, 5% more devices have a signature, or most
+signatures have been refreshed, provided that three quarters of the fleet are present. A split or a
+merge needs evidence 1.2 times beyond the threshold. An identifier passes to the cluster that
+receives the most of its members, and is never reused.
+
+Simulated through the whole protocol, with one day of readings per round
+(`python benchmarks/clustering/cluster_drift.py --devices 500`):
+
+| Scenario | Result | Final ARI |
+|---|---|---|
+| `regional`, steady | No device moves in 42 days | 1.000 |
+| `drift-new-kind` | The new kind has its own cluster 4 days after the change, and its final identifier after 10 | 1.000 |
+| `drift-move` | The changed devices have a temporary cluster after 3 days, and join their new group after 8 or 9 | 1.000 |
+| `drift-merge` | The clusters merge after 9 days | 1.000 |
+| `late-start` | A new sensor gets a cluster at two days of history. It may move once it has seen a week | 1.000 |
+
+Real meters have no gaps between clusters and change with the season, so their landmarks stay until
+half of the fleet are outliers or a cluster splits or empties. Per day, 0.05% to 0.12% of the Swiss
+households move, and 0.09% of the buildings (measured,
+`python benchmarks/clustering/cluster_stability.py FLEET`, 6 and 2 seeds).

@@ -4,7 +4,7 @@
 every cluster. [Static models](shared-tree.md) promised that a tree per cluster would lower the busiest
 device's bytes by 40 to 53%, and the mean by 12 to 15%. They charged no request, handshake or repair.
 
-Three designs now run in the real protocol. [Aggregation modes](../docs/concepts/rounds.md) describes them and
+Three designs now run in the real protocol. [Aggregation modes](../docs/concepts/rounds.md#aggregation-modes) describes them and
 has the comparison at commit `b1d8b70`. Figures below are simulated on wisun-150 unless marked.
 
 ## Decision: the shared tree stays the default, on both kinds of links
@@ -74,3 +74,39 @@ about 10% lower, with no clear effect on the busiest device.
   1,500. The collect wave first waits 16 s for the orphans, although it must be repeated anyway.
 - **Hints that follow the mesh.** Devices added after `init` have none, so a fleet tends back to the shared
   tree's loads as its devices are replaced.
+
+## Figures at commit 07684d0f
+
+Simulated on `wisun-150` with 5% churn an hour and one seed, with headers and handshakes:
+`python benchmarks/radio/aggregation_modes.py --devices N --nodes 200 --intervals 3 --scenario SCENARIO --set
+aggregation_mode=MODE`. Ranges are over rounds 4 to 6, or 4 and 5 at 24,000 devices. The last column is the
+measured CPU time of the device that solves most, on a busy server.
+
+| Fleet; time to model in all modes | Mode | Round, s | Updates | Mean kB | Busiest kB | Over the mean | Solve, ms |
+|---|---|---|---|---|---|---|---|
+| 6,000, `regional` (8 clusters); 56 s | `shared-tree` | 24 to 32 | 99.8% | 5.4 | 43 to 46 | 7.8 to 8.2 | 13 |
+| | `cluster-parents` | 26 to 39 | 97.2% | 6.7 | 38 to 41 | 5.7 to 6.3 | 8 |
+| | `cluster-aggregators` | 27 to 38 | 97.3% | 6.8 | 33 to 42 | 5.0 to 6.0 | 2 |
+| 6,000, `many-groups` (24); 86 s | `shared-tree` | 36 to 42 | 99.9% | 8.2 | 96 to 104 | 12.0 to 12.5 | 33 |
+| | `cluster-parents` | 39 to 49 | 98.2% | 10.5 | 81 to 94 | 7.9 to 8.7 | 40 |
+| | `cluster-aggregators` | 42 to 59 | 98.8% | 10.6 | 60 to 84 | 5.8 to 7.7 | 4 |
+| 6,000, `bridges` (8); 82 s | `shared-tree` | 34 to 35 | 100% | 5.5 | 40 to 44 | 7.2 to 7.9 | 8 |
+| | `cluster-parents` | 34 to 41 | 98.9% | 6.7 | 43 to 45 | 6.4 to 6.7 | 12 |
+| | `cluster-aggregators` | 37 to 42 | 98.9% | 6.8 | 44 to 47 | 6.6 to 6.9 | 3 |
+| 24,000, `regional` (8); 102 s | `shared-tree` | 41 | 99.8% | 5.5 | 47 to 48 | 8.5 to 8.6 | 12 |
+| | `cluster-aggregators` | 47 to 56 | 97.4% | 7.0 | 42 to 45 | 6.0 to 6.5 | 2 |
+
+"Updates" is the lowest share of a round. With `--fault aggregator`, the round in which an aggregator dies
+silently takes 1.8 to 1.9 times the previous one at 6,000 devices (seeds 1 to 3). At 1,500 devices, where
+fixed timeouts weigh more, it takes 2.1 to 2.7 times (seeds 1 to 4, `--nodes 150`).
+
+Measured on stream links, in three alternating runs on 4 of a busy machine's 32 cores:
+`python benchmarks/time_to_model.py --devices 12000 --nodes 4 --rounds 10 --set aggregation_mode=MODE`.
+
+| Mode | CPU per device-round, ms | Median round, s |
+|---|---|---|
+| `shared-tree` | 1.2 to 1.4 | 2.2 to 2.8 |
+| `cluster-parents` | 1.6 to 1.9 | 4.5 to 5.0 |
+| `cluster-aggregators` | 1.6 to 1.9 | 4.7 to 5.4 |
+
+The two cluster modes have not run on more than 24,000 devices.

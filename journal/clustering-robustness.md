@@ -50,3 +50,97 @@ hysteresis changed the order of joins. A partition that a fresh plan confirms no
 - A looser rule inside the recursion, a threshold by sample size and trading gap against distance
   gained nothing. The remaining joins mostly score 1.0 to 1.4 as whole groups, but are chained
   together from small parts.
+
+## Figures at commit 07684d0f
+
+### Accuracy
+
+Measured by coarsening up a breadth-first tree of the mesh. A run passes with an adjusted Rand index
+(ARI) of at least 0.95, a recall of at least 0.9 for every group, and at most 1.5 times the true
+cluster count. A uniform fleet must give one cluster.
+
+| Fleets | Devices | Passed | Lowest ARI | Arguments of `benchmarks/clustering/cluster_quality.py` |
+|---|---|---|---|---|
+| 15 separable scenarios | 200 and 2,000 | 90 of 90 | 0.983 | `--devices 200 2000 --seeds 3 --first-seed 300` |
+| `overlapping` | 200 and 2,000 | 0 of 6: finds the 2 families, not the 5 groups | 0.301 | The same |
+| 6 scenarios | 20,000 | 6 of 6 | 1.000 | `--devices 20000 --first-seed 300 --scenarios many-groups skewed regional uniform nuisance weekly` |
+| `regional`, `uniform` | 20 and 30 | 40 of 40 | 1.000 | `--devices 20 30 --seeds 10 --scenarios regional uniform` |
+| Independent generator | 200 and 2,000 | 18 of 18 | 0.993 | The output of `benchmarks/clustering/independent_fleets.py --seed 5` |
+
+Random fleets have strong variation within groups, sensor defects and 4 to 28 days of history. None
+of these seeds but 1017 was used for tuning a value. They did select the rule for a first partition's valleys.
+
+| Command in `benchmarks/` | Passed | Uniform fleets | Mean ARI |
+|---|---|---|---|
+| `cluster_nuisance.py` | 171 of 180 | 38 of 38 | 0.993 |
+| `cluster_nuisance.py --first-seed 4000` | 165 of 181 | 51 of 53 | 0.979 |
+| `cluster_ablation.py --only product`, where many fleets hold nearly equal groups | 101 of 150 | 23 of 25 | 0.955 |
+
+Over 10 random trees and placements, the lowest pairwise ARI is 1.000 on all 19 scenarios at
+2,000 devices (`python benchmarks/clustering/cluster_trees.py`). Through the simulated protocol it is 1.000 on the Swiss
+households and the buildings (`python benchmarks/clustering/cluster_trees.py FLEET --simulate`).
+
+In these fleets of 4 groups, a quarter of the devices changed kind 8 to 21 days ago, and a fifth has
+2.5 to 8 days of readings (`python benchmarks/clustering/cluster_changes.py`):
+
+| Groups | Passed | Clusters | Mean ARI | Lowest ARI |
+|---|---|---|---|---|
+| 4 of the 12 named kinds | 38 of 40 | 4 or 5 | 0.994 | 0.839 |
+| `nuisance` | 38 of 40 | 4 | 0.996 | 0.956 |
+| `dynamics` | 38 of 40 | 4 | 0.985 | 0.944 |
+| `weekly`, which a device cannot tell apart before its first weekend | 10 of 40 | 3 to 5 | 0.869 | 0.554 |
+
+Known limits:
+
+- Close groups, or groups without a density valley between them, share a cluster.
+- With under two weeks of history, strong and unrelated weather in different zones can split a group.
+  So can a load that runs on random days.
+- Noisy sensors that make up over 1% of a group can get a cluster of their own.
+- A device that changed kind under a week ago is in its old cluster or a temporary one.
+- A pilot with one kind of real meter usually gets two clusters.
+
+On real meters (`python experiments/cut_confirmation.py FLEET`), with the models' own held-out error:
+
+| Data | Clusters | Error | Without cuts of the continuum |
+|---|---|---|---|
+| 537 Swiss households (Weigert et al., 2020) | 7 | 0.638 | 0.671 |
+
+Mixtures of those households and 129 campus buildings, in 60 draws each
+(`python benchmarks/clustering/cluster_real_meters.py HOUSEHOLDS BUILDINGS`):
+
+| Fleet | Clusters | Draws that separate the kinds |
+|---|---|---|
+| 1,179 series of 28 days | 7 | |
+| A pilot with 5 to 15 devices of each of two kinds | 2 in 45 draws, 3 in 14, 4 in one | 59 |
+
+### What each stage contributes
+
+Measured with `python benchmarks/clustering/cluster_ablation.py`, on 150 random fleets of which many hold nearly
+equal groups.
+
+| Removed | Passed | Mean ARI | Fleets changed |
+|---|---|---|---|
+| Nothing | 101 | 0.955 | |
+| Masking of sensor defects | 87 | 0.921 | 60 |
+| The signature's random load head (identity instead) | 97 | 0.952 | 47 |
+| Its window head, a spectral estimate without random weights | 65 | 0.906 | 80 |
+| Its moment head | 97 | 0.951 | 44 |
+| Shrinkage of weekly effects | 87 | 0.911 | 73 |
+| Rare clusters | 97 | 0.954 | 26 |
+| Fiedler vectors (the bounds then accept random cuts) | 33 | 0.468 | 98 |
+| Cheeger's lower bound | 102 | 0.955 | 2 |
+| Cheeger's upper bound | 102 | 0.955 | 7 |
+| The separation test (bounds alone) | 41 | 0.741 | 106 |
+| Its valley condition | 61 | 0.807 | 91 |
+| Its base tolerance | 59 | 0.868 | 107 |
+| Its weather tolerance, which uses the sketch | 93 | 0.927 | 68 |
+| Its tolerance for faulty sensors | 104 | 0.952 | 27 |
+| Its margin where both conditions barely hold | 102 | 0.953 | 33 |
+| The covariance prior from near neighbors | 95 | 0.955 | 49 |
+| The covariance prior on time shifts | 96 | 0.955 | 45 |
+| The lower weight of weekly blocks in choosing neighbors | 98 | 0.952 | 33 |
+| Reclassification of signatures and supernodes | 101 | 0.955 | 19 |
+
+The bounds save tests and gain no accuracy: where one is conclusive, the test nearly always agrees.
+The tolerance for faulty sensors and the margin prevent surplus clusters: 26 and 30 fleets have too
+many without them, against 22.

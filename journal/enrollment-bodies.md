@@ -80,3 +80,30 @@ A real node holds 90 MB without changes, and 91 MB after 400,000 enrollments and
 
 The chain grows by about 0.5 kB per round in a region, and by 5.3 kB in one log of 400,000. A blank disk downloads all of it since its provisioning. A signed
 checkpoint would bound that. `replace` still floods one change per device.
+
+## Figures at commit 07684d0f
+
+One run each, simulated on surveyed, imperfect links. Every hour, new devices replace 5% of the fleet, in one enrollment and one revocation per round.
+
+```sh
+python -m benchmarks.radio_field --meshes regional --devices 1000 --new-devices-per-day 1200 --conditions signed+surveyed \
+    --change-batch-seconds 900 --intervals 4 --first-seed 2 --seeds 1 --list-messages
+```
+
+| Devices | Signed changes, kB per device and round | All traffic (target: 10) | Busiest over the mean |
+|---|---|---|---|
+| 1,000 | 1.6 | 12.0 | 9 |
+| 4,000 | 1.7 | 10.5 | 10 |
+| 12,500 | 2.1 | 12.6 | 14, at the gateway that holds the new bodies |
+
+With `--devices 5000 --conditions churn+storm+cut+signed+surveyed` and otherwise the defaults, seed 1 sends 14.9 kB (target: 20), of which 0.7 kB are signed changes.
+
+Every device must learn each revocation. At that rate, the entropy of one round's set is 0.15 kB in a region of 12,500 devices, and 4.85 kB in one log of 400,000;
+the encoding is within 2% of both (computed). So one log of that size cannot stay under 10 kB. A blank disk also downloads every change since its provisioning.
+
+A real one-device node holds 90 MB of memory without changes, and 91 MB and 0.5 MB of disk after 400,000 enrollments and as many revocations. A gateway with the bodies of
+50,000 devices that have not joined yet holds 97 MB, and 15 MB of disk (measured; `python benchmarks/runtime/change_memory.py`, with `--revoked 400000` or `--held 50000`).
+
+`python -m benchmarks.radio.certificate_renewal --devices N` simulates a renewal through a gateway in a corner, on `wisun-150`.
+For 2,000 devices it takes 1.0 h, and 31 kB per certificate over all devices together. For 20,000 it takes 20 h and 85 kB, scaled from a sample of 400.
+Regions with their own gateways are renewed at the same time. Through one gateway, 400,000 devices take weeks, so start long before the expiry.

@@ -54,7 +54,7 @@ noise of one or two weekends, or a small group differs in its dynamics just as n
 The gain has two costs. Of all uniform tuning fleets 11 are split, against 5 before, mostly into a small
 cluster of noisy sensors. The root needs 106 to 140 ms for `regional`, against 61 to 74 ms, and 103 to
 170 ms for `many-groups`, against 96 to 111 ms (20,000 devices, three alternating runs, busy machine).
-`docs/concepts/clustering.md` lists what each part gains by itself.
+[Another entry](clustering-robustness.md#what-each-stage-contributes) lists what each part gains by itself.
 
 ## Cheeger bounds
 

@@ -123,7 +123,7 @@ and the same batch of `--no-member-table` did not run. Between the rows, 4c29e41
 | Radio 471 | A saved version held one update twice | A link remembered only its peer's previous incarnation. A packet that was delayed across two changes of it counted as a new incarnation, and its reply was delivered again. A link now remembers 32 |
 | Radio 71, 302 | A message failed to decode | The same, with the last fragment of a message. With the fix, these three and radio seeds 0 to 59 pass; the others were not repeated |
 | Default 5970 | One device had no version for over 3 rounds | Not diagnosed |
-| `--no-member-table` 105, 175, 214, 259, 317, 420, 469, 485, 502, 511, 543, 591, 761, 875, 984 | A cluster with a connected majority got no version for 4 to 8 epochs | In 12, the record's [member count was too high](../docs/concepts/consensus.md#devices-without-a-label) for a majority. In 214, 591 and 761 a majority even of that count voted; not diagnosed |
+| `--no-member-table` 105, 175, 214, 259, 317, 420, 469, 485, 502, 511, 543, 591, 761, 875, 984 | A cluster with a connected majority got no version for 4 to 8 epochs | In 12, the record's [member count was too high](../docs/concepts/consensus.md#the-first-count) for a majority. In 214, 591 and 761 a majority even of that count voted; not diagnosed |
 
 ### Radio seed 489
 

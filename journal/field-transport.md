@@ -116,3 +116,31 @@ At 50 kbit/s, 60 nodes then missed the limit of 150 s to catch up: once by 4 s, 
 one of two runs. The radio was not the cause. A restarted device serves only a version newer than its boot,
 and its cluster skipped epochs whose candidate was rejected. Each rejection now commits the head's model
 again, and the same faults took at most 108 s.
+
+## Figures at commit 07684d0f
+
+250 real nodes over IPv4, with 3 clusters and a mean degree of 20, on one 32-core virtual machine that
+other jobs kept at a load average of about 40. The runs are
+`python -m benchmarks.radio_testbed.measure --devices 250 --simulate --seed S` with seeds 3 and 4, and
+`--bits-per-second 50000 --loss 0.1` for the slow radio. Time to model includes starting 250 interpreters
+and about 4 s of polling. The comparison with the simulator excludes start-up, and for round 1 the polling.
+
+| Figure | 150 kbit/s, 1% loss | 50 kbit/s, 10% loss |
+|---|---|---|
+| Time to model | 57, 50 s | 116, 100 s |
+| Of that, start-up | 31, 23 s | 34, 22 s |
+| Mean bytes per device until then | 16.0, 16.5 kB | 21.0, 19.8 kB |
+| Mean bytes per device in the 900 s around round 4, seed 3 | 4.5 kB | 6.3 kB |
+| Simulated over real time to round 1 | 1.07, 1.21 | 0.76, 0.99 |
+| The same to round 3 | 0.95, 0.87 | 0.80, 0.91 |
+| Simulated over real bytes, all of these periods | 0.91 to 1.01 | 0.89 to 0.96 |
+| Resident memory of the largest node | 92 MB | 92 MB |
+
+With 15% of the links down at any time, 70 real nodes all served after 52 to 71 s, against a
+target of 120 s, start-up included
+(`measure --devices 70 --outage-share 0.15 --window-seconds 0`, five runs).
+
+| Fault run | Options of `faults` | Result |
+|---|---|---|
+| 150 kbit/s, 1% loss | `--devices 250` | No violation in 197,000 requests. Catching up took at most 73 s |
+| 50 kbit/s, 10% loss | `--devices 60 --bits-per-second 50000 --loss 0.1 --round-seconds 60 --settling-seconds 150` | No violation in three runs that divided the four faults with `--faults`. Catching up took at most 108 s |

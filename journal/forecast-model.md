@@ -12,7 +12,7 @@ the figure that is meant to exclude one.
 
 All figures are measured offline, one seed each. Unless stated, they are error over that of ridge
 pooled per true group, on 300 to 680 generated devices, 129 buildings or 270 Swiss meters, with one
-thing changed at a time in the model of that moment. Current figures are in `docs/concepts/forecasting.md`.
+thing changed at a time in the model of that moment. Current figures are in `docs/reference/benchmarks.md`.
 
 | Change | Without | With | Kept |
 |---|---|---|---|

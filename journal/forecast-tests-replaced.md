@@ -2,7 +2,7 @@
 
 The [analog network replaced the screening rules](serving-without-rules.md). A test that states a promise stayed as it was: the bound, the sign, the rounding,
 equal forecasts for equal readings, batches, fault isolation, staleness, incomplete steps and coarse meters. This page lists every other change since commit 0472691, for a review.
-Event scores are those of [serving](../docs/concepts/serving.md#faulty-readings-and-steps).
+Event scores are those of [another entry](analog-network.md#injected-events).
 
 ## Removed
 
@@ -10,7 +10,7 @@ Event scores are those of [serving](../docs/concepts/serving.md#faulty-readings-
 |---|---|---|
 | `test_fit_cache.py`, `test_background_fits.py`, `test_the_cached_fit_changes_no_forecast_at_the_end_of_a_fault` | Their subject is gone | `test_earlier_requests_change_no_forecast` and `test_the_same_readings_give_the_same_forecast_on_every_path` stay |
 | `test_a_working_day_does_not_confirm_the_first_hour_of_a_weekend_transfer` | Without the time of a fit, it equals another test | `test_a_small_transfer_on_the_second_saturday_is_followed` |
-| `test_a_trend_is_extrapolated_only_for_a_smooth_load` | It pinned a regression's prior to 1 kW, which is finer than a new sensor's rounding | [The errors of new sensors](../docs/concepts/serving.md#new-sensors) |
+| `test_a_trend_is_extrapolated_only_for_a_smooth_load` | It pinned a regression's prior to 1 kW, which is finer than a new sensor's rounding | [The errors of new sensors](new-sensors.md#figures-at-commit-07684d0f) |
 | `test_a_young_sensor_follows_a_steep_ramp_out_of_its_band` | It pinned the rule that repeats a reading outside the band, within 2%. With the parameters of 6,000 steps, the forecast was 42% lower | The scores of steps and ramps, which begin an hour after the event. No figure covers this first half hour |
 
 ## Weakened

@@ -41,4 +41,28 @@ A radio query can outlast an HTTP timeout, so the API answers `pending` after a 
 
 Queries share the radio with waves. With 150 devices and rounds of 30 s, a round's waves took 7.7 and 8.3 s in two seeds without queries, 8.6 and 8.3 s with one query per 5 s,
 and 8.7 and 8.6 s under a flood at the rate limit. Under that flood in a test, no wave timed out and no vote was lost. Holding queries during waves would starve them where rounds follow each other
-without a pause, so it was not built. The times and bytes per query are in `docs/operating/gateway.md`.
+without a pause, so it was not built. The times and bytes per query are in the last section.
+
+## Figures at commit 07684d0f
+
+A query ascends the tree to the proposer. From there, each relay passes it to the neighbor whose answer to the last wave included that device.
+The result retraces the path. Routes therefore cost a round no bytes, and no wave waits for a query, although both share the radio.
+
+| Limit | Value |
+|---|---|
+| Queries that one gateway runs at a time | 16. Equal requests share one, and further ones get 503 with `Retry-After` |
+| Requests that one device accepts | 16 at once, then 1 per second on field links, or 100 on stream links. Each kilobyte of a forwarded body counts as one more |
+| Requests that wait for a reply on one device | 16 |
+| A reply | About 1 kB. A longer list of absent voters comes in pages |
+
+Simulated on `wisun-150`, between rounds and from a corner of the territory, with `python -m benchmarks.radio.mesh_queries --devices N`.
+Each cell is a median, and the bytes are those of all devices together, with link headers and acknowledgments.
+
+| Query | 2,000 devices | 20,000 devices |
+|---|---|---|
+| A running device | 4.2 s, 18 kB | 12 s, 100 kB |
+| A device that has stopped since the last round | 13 s, 30 kB | 20 s, 80 kB |
+| An absent device | 2.4 s, 9 kB | 7.4 s, 29 kB |
+| The list, with 5% absent | 2.5 s, 11 kB | 11 s, 74 kB |
+
+The time grows with the tree's height, so a running device among 400,000 takes about a minute (computed, not simulated).

@@ -88,3 +88,21 @@ first model. It is now skipped in the epoch after a partition.
 without an update, so one device's own model could become the version of 1,000. Sums now count their
 updates. That exposed a stall: with the head's model lost, members train from different older models, and
 no base has a majority. The proposer now names one substitute for all.
+
+## Figures at commit 07684d0f
+
+Members gossip only with their parent and children, and only inside their cluster. A device learns
+their clusters by exchanging signatures with each new parent. On stream links, for a model without local
+steps, only about 256 members of each cluster do so, since a hand-over saves no time there.
+A member draws its peer with a probability proportional to the similarity of their signatures.
+
+| Step | Who | Cost |
+|---|---|---|
+| Pairwise averaging, `gossip_steps` times between local steps | Models with `refine_updates`, such as `mlp`, except on relays of over 4 clusters | 6% of `mlp`'s bytes |
+| Push-sum hand-over: the parent takes the member's whole update and weight | A member with no other member below it. A leaf does so in its reply | 0.2% of `linear`'s bytes after round 1 |
+
+Averaging chooses where the next local steps start. A member's update is the sum of its own steps
+only, so a lost exchange changes no weight. The hand-over sends an update earlier, and does not
+change the model. `--set gossip_steps=0` turns both off.
+
+The costs are simulated: `python benchmarks/radio/fleet_rounds.py --devices 1000 --churn 0 --set gossip_steps=N`.

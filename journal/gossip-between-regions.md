@@ -76,7 +76,7 @@ with landmarks that are renewed once a centroid moves, they had 8 (0.996). The r
   take almost no donor. The candidates therefore win if they are within the existing limit of 3%. That still refuses half of the donors, so the halfway model is a second candidate.
 - Averaging does nothing for a young cluster, whose equals are as ignorant. It gained nothing for `mlp` (0.999 alone, 1.000 with it).
 
-Through the protocol, with validation and clusters of about 25 members ([the table](../docs/concepts/groups.md#measurements)), averaging gains less. The mean error rose by 0.1 and 0.2%, which one seed cannot tell from
+Through the protocol, with validation and clusters of about 25 members ([the table](#figures-at-commit-07684d0f)), averaging gains less. The mean error rose by 0.1 and 0.2%, which one seed cannot tell from
 noise. On households, the worst group fell from 1.013 to 1.008 and the disagreement from 6.3 to 4.4%; on `regional`, neither moved. It is on by default for the smallest clusters and for consistency, not for the mean.
 Only a cluster's equal or larger peer is a partner, so a rare kind's 4 members do not pull on 5,000.
 
@@ -84,3 +84,29 @@ Only a cluster's equal or larger peer is a partner, so a rare kind's 4 members d
 
 - A cluster counted as mature until its first collect wave. It then sent an averaging query, and waited an interval with its real one. That cost nearly the whole gain (0.993 instead of 0.987).
 - All clusters of a region averaged in the same three rounds, and the relays near the root sent up to 13 kB for the exchange in one round. Taking turns left 4.6 kB.
+
+## Figures at commit 07684d0f
+
+All figures are simulated with the protocol and the model `analog`, in one run each: `python -m benchmarks.clustering.region_groups ARGUMENTS`. Error is the served error over that with one log.
+Disagreement is the mean difference between the forecasts of a device's model and of its group's largest cluster's, over the error.
+
+| Arguments | Regions | Adjusted Rand index of `group_id` | Lowest recall | Error | Worst group's error | Disagreement |
+|---|---|---|---|---|---|---|
+| Target | | 0.97 | 0.95 in `skewed` | | 1.01 | |
+| `skewed --devices 200000 --region-size 12500 --rounds 12` | 16 | 1.000 | 1.000 | | | |
+| `skewed --devices 50000 --region-size 12500 --rounds 8 --variants pair` | 4 | 1.000 | 1.000 | 1.000 | 1.002 | 0.3% |
+| `regional --devices 600 --region-size 150 --variants all` | 4 | 0.980 | 0.893 | 1.000 | 1.005 | 5.2% |
+| The same without averaging | | | | 0.999 | 1.005 | 5.4% |
+| Swiss households, `--region-size 135 --rounds 56 --variants all` | 4 | | | 1.001 | 1.008 | 4.4% |
+| The same without averaging | | | | 0.999 | 1.013 | 6.3% |
+| `regional --region-size 150 --young-days 3 --rounds 8 --variants all`, the young regions' error | 8 | 0.900 | 0.875 | 0.987 | 1.006 | 3.8% |
+| The same without neighbors' models | | | | 0.994 | 1.025 | 5.2% |
+
+Averaging is on because it brings a group's models closer and helps the worst group. It costs the mean up to 0.2% here.
+
+With `regional --link-profile wisun-150-imperfect --traffic --rounds 48`, a device sends a mean of 5,900 bytes per round. For the exchange, including handshakes and retries, it sends:
+
+| Bytes | Busiest device, per round | Median round in which a device has a turn | Worst such round |
+|---|---|---|---|
+| On border links | 390 | 1,300 | 9,000 |
+| In the tree | 1,160 | 640 | 4,600 |

@@ -7,7 +7,7 @@ device 5 rounds behind and two P4 violations. On the imperfect meshes, 92.5 to 1
 saved, a first model took up to 1,140 s, rounds 71 to 127 s, and the mean device sent 14 to 20 kB. Without
 planned uplinks, a first model on good links took 122 s instead of 42 s.
 
-All figures are simulated. [The tree](../docs/concepts/mesh.md#figures) has the current ones, and
+All figures are simulated. [The last section](#figures-at-commit-07684d0f) has the current ones, and
 [fewer rules in the mesh layer](mesh-rules.md) continues this entry.
 
 ## Causes, in the order found
@@ -81,3 +81,80 @@ seeds had about 1% more updates with it. It cost six constants, a message type a
 - **Poor links in the tree.** 12 to 18% of the tree's links still lose over 10% of their long packets. A
   leaf sends too few of those to measure it.
 - On `line`, 98% of the versions are saved, and the mean device sends 21 kB.
+
+## Figures at commit 07684d0f
+
+#### Imperfect links
+
+Simulated on four pole meshes with dead, poor and flapping links, with 20 seeds
+per mesh and size. Devices boot over 30 minutes, and 5% an hour restart, lose their disk or are replaced.
+Times to model are the worst run's, from the last boot. Ranges span the meshes' means.
+
+```sh
+python -m benchmarks.radio_field --devices 500 2000 --first-seed 201 --seeds 20 \
+    --conditions boot+churn boot+churn+storm+cut
+python -m benchmarks.radio_field --devices 500 2000 --first-seed 201 --seeds 20 \
+    --conditions churn churn+unplanned --intervals 0
+```
+
+| Figure | Target | 500 devices | 2,000 devices |
+|---|---|---|---|
+| Connected devices over 3 rounds behind | 0 | 0 | 0 |
+| The same with a storm and a cut | 0 | 0 | 0 |
+| Versions saved; with a storm and a cut | 99%; 97% | 100.0%; 98.8 to 100.0% | 100.0%; 99.4 to 100.0% |
+| Time to model | 600 s | 343 s | 389 s |
+| Median round | | 28 to 38 s | 44 to 63 s |
+| Mean kB per 15 minutes, without signed enrollments | 12 | 8.8 to 10.2 | 8.7 to 10.1 |
+| The same with a storm and a cut | | 13.1 to 15.8 | 13.3 to 17.3 |
+| Time to model without planned uplinks over that with them, all booting at once: worst runs | 1.5 | 0.87 to 1.14 | 0.72 to 1.14; on `feeders` over 1.27 |
+
+The table is from release 0.3.0. Its slowest case, `feeders` without uplinks and seed 205, has a model after 245 s with 0.4.0.
+Seed 114 of `bridges` with 2,000 devices, a storm and a cut is a hard case outside these seeds.
+It has no device over 3 rounds behind.
+Benchmarks has larger fleets.
+The journal has each rule's contribution.
+
+#### Good links
+
+Simulated with `python benchmarks/radio/fleet_rounds.py ARGUMENTS`, before devices sampled their links: one seed, `wisun-150` and 5% churn an hour unless
+given. Bytes are the mean per device and 15 minutes, with headers and handshakes; `--list-messages` splits
+them by cause. Benchmarks has the figures for 400,000 devices.
+
+The floor is a computed lower bound for any protocol that crosses the mesh 9 times and forwards whole
+packets. Seven traversals span the nearest 99% of the devices, and the last proposal and its votes 50%.
+Each hop costs its latency and one packet's airtime. The floor omits handshakes, queues, loss, disks,
+computation and validation, which dominate on shallow meshes.
+
+| Arguments | Time to model | Floor | Round | Mean kB | Busiest over mean |
+|---|---|---|---|---|---|
+| `--devices 250 --intervals 4` | 24 s | 4 s | 11 to 12 s | 6.3 to 7.4 | 3.9 to 4.6 |
+| The same with `--link-profile wisun-50` | 86 s | 7 s | 41 to 52 s | 10.5 to 12.2 | 4.2 to 4.8 |
+| `--devices 2000 --intervals 4` | 38 s | 11 s | 18 to 24 s | 5.0 to 6.9 | 6.7 to 8.0 |
+| `--devices 4000 --link-profile wisun-50 --intervals 2` | 156 s | 26 s | 73 and 106 s | 8.5 and 10.2 | 7.5 to 7.6 |
+| `--devices 2000 --fault storm --intervals 5` | 38 s | 11 s | 100 s in the storm; then 23 to 26 s | 11.1; then 6.1 to 11.6 | 7 to 10 |
+| `--devices 500 --link-profile wisun-150-flapping --intervals 4` | 95 s | 6 s | 56 to 70 s | 12.6 to 14.6 | 4.6 to 5.3 |
+
+| With `--devices 2000 --intervals 0` | Time to model | Floor |
+|---|---|---|
+| `--line-reach 1 --churn 0 --nodes 400` | 1,694 s | 765 s |
+| `--line-reach 3 --nodes 400` | 730 s | 255 s |
+| `--degree 3 --nodes 400` | 143 s | 78 s |
+| `--degree 200` | 34 s | 3.3 s |
+| `--message-loss 0.05` | 64 s | 11 s |
+| Without planned uplinks (`python experiments/radio_variants.py no-uplinks`), seeds 0 to 2 | 0.93 to 1.07 times that with them | |
+
+After a silent 60/40 cut of 200 devices with rounds of 20 s, the side without the proposer has a root in
+13 to 40 s (`python benchmarks/radio/radio_election.py`, 6 seeds).
+
+Limits:
+
+- Relays near the root send a sum per cluster and the largest vote sets, so the busiest device exceeds 5
+  times the mean in all but small fleets.
+- Contact costs bytes that the tables above omit. With 20 neighbors, a restart costs
+  them and the device about 50 kB together. The journal has the other cases.
+- Uplinks are planned once, and `meshfl device replace` keeps them. After half of the devices were revoked
+  and others enrolled (`--fault replacement`), rounds take 1.4 times as long.
+- A sample misses a link that flaps, and often one that loses under 30% of the long packets. So the first rounds on
+  imperfect links are slower than later ones, and than those with a survey.
+- Where all links lose 10% of their frames, as on `wisun-50`, the samples find nothing better and only cost time. A survey that
+  gives all links the same `loss` avoids them.

@@ -160,3 +160,71 @@ and 50% churn for hours, and send a steady 0.1 to 0.7 packets per device and sec
 **Slow, and left so.** A repeated choice wave lists the devices that have answered, and each hop stores that request whole. That is
 probably why the two repeats at 400,000 devices took 777 and 387 s, against 210 s for the first wave. The collect wave of round 1 took
 721 s, which was not traced.
+
+## Figures at commit 07684d0f
+
+### Large fleets
+
+Simulated on `wisun-150` with 5% churn an hour, one seed, and the timing model of
+that profile. Bytes are per device and 15 minutes, with headers, handshakes, acknowledgments and retries.
+
+```sh
+python benchmarks/radio/fleet_rounds.py --devices 400000 --intervals 3 --seed 7 --list-messages
+```
+
+| 400,000 devices | Time to model | Rounds | Mean kB | Busiest over mean |
+|---|---|---|---|---|
+| Target | 240 s | 90 s | 5 | 10 |
+| 0.3.0 | 304 s | 135, 194 and 162 s | 7.6, 8.4 and 5.9 | 14 to 20 |
+| 0.2.0 | 294 s | 123, 163 and 262 s | 5.8, 6.4 and 9.5 | 19 to 25 |
+
+Seeds 8 and 9 took 359 and 294 s to a model. In the first two intervals, the proposal lists the devices that died
+during the bootstrap and now join, which costs about 2 kB. The bytes also include 0.4 kB
+for the member table, which those releases filled over 4 days.
+
+On `wisun-50` with release 0.2.0, round 1 is saved after 992 s, but under 99% of the devices serve a model even after 1,780 s.
+The target is 1,100 s. Round 2 takes 443 s, against a target of 420 s.
+
+The following runs use imperfect links. Those of 0.4.0 preceded its last changes
+to the protocol.
+
+```sh
+python -m benchmarks.radio_field --devices 20000 --conditions boot+churn --intervals 6 --seeds 3
+```
+
+| 20,000 devices | Release | Model after the last boot, by seed | Mean bytes |
+|---|---|---|---|
+| Target | | 600 s | 12 kB |
+| `feeders`, seed 3 | 0.4.0 | 358 s | 18.4 kB |
+| `feeders` | 0.3.0 | 1,302, 723 and 360 s | 18.1 kB |
+| `regional` | 0.3.0 | 287, 223 and 257 s | 11.9 kB |
+| `streets` | 0.3.0 | 423, 715 and 793 s | 16.0 kB |
+| `bridges` | 0.3.0 | 742, 334 and 997 s | 15.2 kB |
+
+Each run saved every version. That of 0.4.0 passes `meshfl verify`, and no connected device fell over 1 round behind. It
+repeats the only case in which 0.3.0 violated P4.
+
+The tree has smaller fleets under faults and on other meshes.
+The field transport has real nodes, and compares them with the simulator.
+
+### 400,000 devices on imperfect links
+
+```sh
+python -m benchmarks.radio_field --meshes regional --devices 400000 --seeds 1 --first-seed 41 --conditions restarts+surveyed \
+    --warm-up-minutes 15 --intervals 1 --workers 16
+```
+
+In one log, one run at 52f4e22 had a model after 452 s (target: 540 s). Release 0.4.0, which uses no survey, took 3,060 s. The second round carries the
+member table, and had not ended after 316 s (target: 300 s at worst). The run was stopped there, at 67 GB of memory, so **its history is not verified**,
+and regular rounds have not been simulated at this size. Nor has this release run at this size without a survey.
+
+With `--region-size 12500 --warm-up-minutes 10 --workers 18`, one run at ba13f63 passes `meshfl verify`, and no connected device was over 3 rounds behind:
+
+| 32 regions of 12,500 | Target | Result |
+|---|---|---|
+| Time to model of the slowest region | 180 s | 161 s |
+| Round of the one measured interval, median / p99 over the regions | p99 90 s | 60 / 83 s |
+| Bytes per device and round | 10 kB | 7.0 kB |
+| Busiest device over the mean | 10 | 15 |
+
+Those 25 minutes took 17 minutes to simulate on a busy machine.

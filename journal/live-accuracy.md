@@ -53,3 +53,28 @@ At 7 days, the decoders vary by as much with unrelated columns as with the score
 
 Scoring raised a one-device node's peak from 98.4 to 99.6 MB at horizon 4, and from 99.1 to 100.0 MB at 96 (measured once each, with `benchmarks/runtime/forecast_memory.py`). Its origins filled the cache of
 calendars, as live readings would within hours; the benchmark's readings never change. A small node now clears that cache after each replay and with each trim of its heap, and peaks at 98.7 and 99.0 MB.
+
+## Figures at commit 07684d0f
+
+### Method
+
+About 32 members of each cluster report, each for 672 epochs at a time. The level of a large cluster's error is therefore an estimate, and
+a fault of a few devices can be missed; stale forecasts are counted on all devices.
+
+When its readings complete another hour, and at least 4 steps, such a device replays its forecasts from 8 secret origins with its present model, and compares them with the newest
+day of readings under secret weights. With steps over an hour, it uses 24 steps instead of a day. It needs half of those readings, and two days before them.
+A device without new readings keeps its score. One step counts as an error of at most 10 times the mean load, and one device as at most 4.
+The bias and the coverage get secret noise, whose standard deviation in a mean of 32 devices is a tenth of `served_error`, and 0.02.
+
+The next round's health merges the scores. A value is thus up to an hour (or 4 steps) and a round old, and first appears with a cluster's third round.
+What updates reveal covers the scores too.
+
+### Cost
+
+| Cost | Value | Method |
+|---|---|---|
+| Bytes per device and round, without headers | 80 with 8 clusters, 250 with 24 | Simulated on 2,000 devices, with `python -m benchmarks.radio_field --list-messages` |
+| One score, at a horizon of 4 / 96 | 45 to 70 ms / 90 to 105 ms | `python benchmarks/forecasting/live_accuracy_cost.py --horizon H`, on one core of a busy Intel Xeon machine |
+| A round of 400,000 devices in 8 clusters | Up to 1 s of CPU time in the whole fleet, and 3 to 7 s between rounds | Computed by the same command |
+
+Scoring takes at most 5% of a node's time, and starts only once its devices serve a version. The simulator sends scores of the same size, but does not compute them.

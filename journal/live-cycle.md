@@ -7,7 +7,7 @@ forecasts took 6.2 and 6.7 s, with a p99 of 229 ms and 51.6 kB.
 
 Unless marked, figures are measured once on a shared machine, where the same code takes up to 1.8
 times as long when the other cores are busy. Ratios are therefore medians of 31 pairs that alternate
-both versions in one process. Current figures are in `docs/concepts/serving.md`.
+both versions in one process. Current figures are in `docs/reference/benchmarks.md`.
 
 ## Forecasts
 
@@ -173,3 +173,27 @@ during that Parquet run, the virtual CPUs waited 319 s for their host, against 4
 | `up --rounds 2 --capture` | 28 / 50 | |
 | `generate --write-readings`; `import` of 5 million CSV rows; `report` | 9, 7 and 5 | |
 | All others | At most 3.2 | |
+
+## Figures at commit 07684d0f
+
+CPU time per forecast on one core of a busy Intel Xeon machine, with the guard and the peak but without HTTP (`python benchmarks/forecasting/serving_cost.py --horizon H`):
+
+| Horizon | In a batch | Single |
+|---|---|---|
+| 4 | 0.9 to 1.1 ms | 6 ms |
+| 96 | 2.9 ms | 8 ms |
+
+In one live cycle, every device gets a durable reading, takes part in a round and serves a forecast, over HTTP. The table has one run
+of each release, from before the guard and the peaks were added, with two nodes and the clients on three cores of an AMD EPYC machine, 5% churn, and 12 single forecasts a second. The run checks the promises,
+and compares a sample of the forecasts with offline ones.
+
+```sh
+python benchmarks/runtime/live_cycle.py --devices 25000 --nodes 2 --round-interval 30 --stored-days 35 --rate 12 --connections 2
+```
+
+| Release | First cycle | Later cycles | Of which forecasts | Single forecast, p50 / p99 | Peak memory per device |
+|---|---|---|---|---|---|
+| This one | 39 s | 20 and 28 s | 14 and 23 s | 11 / 58 ms | 34.8 kB |
+| 0.4.0 | 136 s | 12 and 15 s | 5 s | 7 / 49 ms | 37.0 kB |
+
+The cycle misses its target of 8 s, and the p99 its target of 25 ms. At 100 single forecasts a second per node, a cycle took up to 48 s, and some requests failed.

@@ -44,7 +44,7 @@ The other 13 took 4 epochs, each during a fault or within 2 s of its end.
 ## 1,000 machines at fe45812
 
 The run was expected to confirm that rehearsal, and did so only for the time to model. The figures are in
-[the benchmarks](../docs/reference/benchmarks.md#many-machines). No node failed, every fault began within 0.05 s everywhere,
+[the benchmarks](#figures-at-commit-07684d0f). No node failed, every fault began within 0.05 s everywhere,
 and no link timed out before the faults. All 203,310 forecasts and posts of the three runs without faults succeeded.
 
 | Figure | 3afdbbf, an earlier run | fe45812 |
@@ -89,3 +89,50 @@ waited longer than its run's maximum.
 and no other did before the next version. The report needs 99% of the connected devices, and found that only at the next wave's end,
 at 13.6 s. Collect waves took either 1.0 to 1.4 s or 4.3 to 4.7 s, and one validation wave timed out.
 Only the root's node logged an overload, so it is the first one to profile.
+
+## Figures at commit 07684d0f
+
+Measured once on 1,000 one-core virtual machines, before the standby root and the marker list were built, with a round trip of at least 2 ms, 5% churn and
+Zipf-distributed forecasts and readings. Traffic is tunneled, and processors differ by up to a factor of 2. A gap is the
+time between the saved versions of the worst cluster that has a connected majority. Freezes use SIGSTOP, and cuts use
+routing rules in the kernel. Each fault lasts 8 s, and the next begins 7 to 9 s after it ends.
+
+Build the offline bundle, and copy it, `runs/deploy/` and `benchmarks/many_machines/` to each machine:
+
+```sh
+benchmarks/many_machines/prepare.sh runs/churn hosts.txt 400 SEED  # likewise runs/cold, runs/faults, and runs/large with 4000
+# On each machine, as root, with the same Unix time START. A run is NAME:SECONDS:FAULT_TRIALS.
+python3 -m benchmarks.many_machines.run_machine runs/deploy INDEX COUNT cold:14:0 churn:115:0 faults:12:3 large:35:0 \
+    --meshfl bundle/bin/meshfl --start-time START --work-directory work --output-directory results
+# For each run, with all results/ below one directory. It also checks the accuracy and the promises.
+python -m benchmarks.many_machines.analyze runs/churn results
+```
+
+| Figure | Target | Measured | Met |
+|---|---|---|---|
+| Time to model with 400 devices each, from the first node being up | 4 s | 3.2, 2.8 and 3.1 s | Yes |
+| Gap, p50 / p99 of 87 rounds; no version was skipped | 1 / 1.5 s | 1.27 / 2.66 s | No |
+| Next saved version after the proposer's node and 5% of the others freeze | 5 s | 4.4, 8.9 and 5.2 s | No |
+| The same after a 60/40 cut | 5 s | 7.6, 2.9 and 4.9 s | No |
+| The same after a freeze ends | 3 s | None before the next fault, 8.2 s later; 4.3 and 2.0 s | No |
+| The same after a cut ends | 3 s | 4.5, 2.7 and 5.5 s | No |
+| With 4,000 devices each: time to model | 8 s | 13.6 s | No |
+| With 4,000 devices each: gap, p50 / p99 of 5 rounds | 4 s | 5.6 / 7.6 s | No |
+
+The first round passed the accuracy gate, and P1 to P3 held, in all four runs. **The three runs with 400 devices each
+violated P4:** restarted devices waited over 3 rounds for a version. The wait's p50 / p99 / maximum was 1 / 2 / 5 rounds
+in `churn`, 1 / 3 / 6 in `cold` and 1 / 5 / 8 in `faults`. The journal analyzes the misses.
+
+The protocol with those two has not run on 1,000 machines. P1 to P4 held in these runs with 400 devices a machine.
+`python -m benchmarks.many_machines.simulate` applies the same faults in the simulator, which was 19% too fast on 100 machines.
+
+| Figure | 100 machines (measured) | 1,000 (simulated) |
+|---|---|---|
+| Time to model | 1.7 to 2.0 s | |
+| Gap, p50 / p99 of 100 rounds | 0.56 / 0.99 s | 0.78 / 2.4 s |
+| Next saved version after a freeze | 1.8 to 2.6 s | 2.3 to 2.9 s |
+| The same after a cut | 2.0 to 3.1 s | 2.2 to 2.4 s |
+| The same after either ends | 0.4 to 2.8 s | 0.4 to 1.3 s |
+
+The simulated gaps are the worst of seeds 1 to 3 of `verification/long_run.py --devices 400000 --nodes 1000 --link-profile datacenter`.
+There, a restarted device served after 2 rounds at p99 and 3 at most, in about 480,000 restarts a run.

@@ -49,7 +49,7 @@ link, and the beacon that withdrew it was never sent. The parent then waited for
 With 1.6 s, one lost flight of a handshake cost 3 more handshakes, and 200 devices on good links opened 223 sessions.
 
 On seed 31 with 20,000 devices, the variant before the chosen one took 353, 369, 397 and 469 s on `regional`, `streets`, `bridges` and `feeders`. Release 0.4.0 took 532, 575,
-866 and 661 s. Each of the four repeated its choice wave. [Benchmarks](../docs/reference/benchmarks.md#surveyed-links) has the result without choice waves, which misses 0.6 in 4 of 16 runs.
+866 and 661 s. Each of the four repeated its choice wave. [The last section](#figures-at-commit-07684d0f) has the result without choice waves, which misses 0.6 in 4 of 16 runs.
 
 Some trunk links with a cost of 4 to 6 hops stay in the tree, held by the plan's bonus and by the mean of the samples. Withdrawing both for a lossy
 parent gained nothing: 154 against 146 s in 4 runs of 2,000 devices.
@@ -85,3 +85,36 @@ They were not reduced. In a regular round of 600 devices, each sends 27 packets:
 |---|---|
 | No acknowledgment of a final reply until the next request (not built) | It saves 2 packets of the 27. The parent would find a lost reply only by its probe, 3 s later, and at 1% loss each wave has one |
 | No check-in (not built again) | It saves 2 to 4 packets, and [costs updates](mesh-rules.md#ablation) |
+
+## Figures at commit 07684d0f
+
+These runs are simulated on imperfect links, with a simultaneous boot and 5% restarts an hour. With `surveyed`, only the planner gets a
+link survey of 30 minutes (`--survey-minutes`), with 4 full frames a minute in each direction. A link counts as down in a minute in which
+none arrives. The probes are independent and do not collide, the links keep their qualities afterwards, and the survey's time and bytes are not charged.
+
+```sh
+python -m benchmarks.radio_field --devices 2000 --conditions restarts restarts+surveyed --first-seed 31 --seeds 3 --intervals 0 --warm-up-minutes 7
+```
+
+Without a survey, the devices measure their links, and every probe is charged. Ratios are the worst run's time to model over
+that of 0.4.0 with the same seed. The runs of 20,000 devices have seed 31.
+
+| Mesh and devices | 0.4.0 | Without a survey | Ratio (target: 0.6) | With one | Ratio (target: 0.5) |
+|---|---|---|---|---|---|
+| `regional`, 2,000 | 181, 223, 236 s | 106, 119, 121 s | 0.59 | 49, 50, 51 s | 0.27 |
+| `streets`, 2,000 | 243, 219, 248 s | 155, 116, 124 s | 0.64 | 58, 60, 58 s | 0.27 |
+| `bridges`, 2,000 | 356, 251, 301 s | 162, 138, 189 s | 0.63 | 75, 71, 80 s | 0.28 |
+| `feeders`, 2,000 | 249, 290, 264 s | 161, 142, 131 s | 0.64 | 81, 93, 86 s | 0.32 |
+| `regional`, 20,000 | 532 s | 296 s | 0.56 | 121 s | 0.23 |
+| `streets`, 20,000 | 575 s | 381 s | 0.66 | 135 s | 0.23 |
+| `bridges`, 20,000 | 866 s | 337 s | 0.39 | 172 s | 0.20 |
+| `feeders`, 20,000 | 661 s | 354 s | 0.54 | 215 s | 0.33 |
+
+With `--meshes regional --devices 12500 --seeds 1 --intervals 1` and the default warm-up, one regular round is measured too:
+
+| 12,500 devices | Time to model | Round | Mean kB | Busiest over mean |
+|---|---|---|---|---|
+| Without a survey | 224 s | 68 s | 9.0 | 7 |
+| With one | 97 s | 50 s | 6.7 | 8 |
+
+All of these histories pass `meshfl verify`. The journal has a shorter survey, and the measuring by itself.

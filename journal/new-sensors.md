@@ -121,3 +121,24 @@ post under a clock a year ahead therefore pinned the origin for a year. Trusting
 bring the first fault back. `readings/post_dates.py` decides by evidence: a jump in the readings, or a
 current post. If the clock was ahead for a long continuous run, the origin can still lead by the tolerated
 hour until the clock has passed those readings, or they are withdrawn.
+
+## Figures at commit 07684d0f
+
+### New sensors
+
+A sensor is new until it has two days of readings, and at least 36, since any gap of over three weeks. Its forecast follows its
+few readings closely, and would reveal them. It therefore sees each reading only as an interval of 4 kW, which narrows to 2 significant bits
+for a load under 8 kW. A new sensor serves the local fallback. The table gives the MAE of `median_kw` over that of repeating the exact last reading,
+at the first lead / over four leads, measured with `python benchmarks/forecasting/forecast_cold_start.py FLEET --sensors 60`.
+
+| Fleet | 0 to 2 h | 2 to 6 h | 6 to 24 h | Day 2 | Day 3 | Days 4 to 7 |
+|---|---|---|---|---|---|---|
+| Substations | 1.06 / 1.01 | 1.05 / 1.02 | 1.00 / 1.00 | 0.97 / 0.91 | 0.97 / 0.89 | 0.91 / 0.86 |
+| Buildings | 1.11 / 1.05 | 1.13 / 1.03 | 1.10 / 0.97 | 0.89 / 0.65 | 0.80 / 0.61 | 0.75 / 0.56 |
+
+### Incomplete steps
+
+With readings finer than the step, a step becomes the origin with its first reading. The forecast from
+it is weighted by the square of the share of its readings that have arrived; the forecast from the
+previous step has the rest. Each has its own bound. After one, two, three and all four readings of a step, the substations' error is
+0.99, 0.94, 0.87 and 0.79 times that before the first (measured with `python benchmarks/forecasting/forecast_fine_readings.py FLEET --sensors 20`).

@@ -82,3 +82,27 @@ scenario took 34 batches. Now only nodes that connect two components are dropped
 | 400,000 devices: 26 minutes of restarts and up to 18 of waiting per batch (computed) | 7 to 8.5 h |
 
 The simulation costs 0.1 s of CPU per device, so 400,000 would take 11 core-hours. It was not run.
+
+## Figures at commit 07684d0f
+
+```sh
+python deploy/rolling_restart.py --state state -- ssh {host} sudo systemctl restart meshfl-node
+```
+
+The script runs the command once per node, with `{host}` and `{name}` replaced, up to `--concurrency`
+(256) at once. A batch has at most a tenth of the devices, takes at most half of the members that any
+quorum can spare, and leaves the mesh connected. A node that exceeds these limits by itself is restarted
+alone. If a quorum needs it, as in a cluster of 3, the script says so, and that training pauses until it is back.
+
+Before each batch it waits until every node's `/readyz` returns 200, and each has a quorum and the newest
+epoch. So it needs reachable APIs
+(`init --remote-api`) and `operator/registry.msgpack`. It stops at a failed command, or after
+`--timeout`. `--skip NAME` ignores a node that is known to be down.
+
+With rounds of 15 minutes and 10 s per node, 12,500 devices on `wisun-150` restart in 10 batches and
+7.5 hours, and no cluster misses a round (simulated;
+`python benchmarks/radio/batched_restart.py --devices 12500 --concurrency 8`). 400,000 devices at the default
+concurrency have batches of the same share and pace, so they take about 7 to 8.5 hours (computed, not simulated).
+
+Do not gate restarts on `/healthz`: the next node may hold the
+seal that the last one needs to regain its votes.

@@ -55,3 +55,32 @@ Giving every lead the same 505 quantiles capped a day's peak at 3.06 standard de
 | Encrypted to its node in the signed change | Reaches a remote node without a copy, but adds a cipher and bytes for every receiver. Not built |
 | A table in `node.toml` | Every launcher and command would parse 12,500 entries per node of a large fleet. Not built |
 | **A file in the node's directory, reread when it changes** | A new node's directory is copied anyway. An existing fleet gets ratings without a restart |
+
+## Figures at commit 07684d0f
+
+### Accuracy
+
+The table has the next day's peak at 6,000 origins in the last 20% of each fleet's range, after 40 simulated rounds, without weather, in one run each with the network's parameters of commit 26ac734f.
+A device's rating is the 90% quantile of its earlier daily peaks. Alarms are given as **recall / precision**.
+
+```sh
+python benchmarks/forecasting/summed_fleet.py HOUSEHOLDS SUMS --devices 60 --meters 3 300 --seed 78    # 30 300 with seed 77
+python benchmarks/forecasting/overload_alarms.py FLEET --horizon 96
+```
+
+| Fleet | Peaks under `peak_kw` | Under `peak_upper_kw` | Under the highest `upper_kw` | Overloads | Alarms from `load_kw` | From `upper_kw` and `lower_kw` | From a probability of 0.5 | Of 0.3 | Of 0.1 |
+|---|---|---|---|---|---|---|---|---|---|
+| 60 sums of 3 to 300 households | 42% | 86.3% | 69% | 52% | 44% / 99% | 90% / 75% | 75% / 88% | 86% / 80% | 97% / 60% |
+| 60 sums of 30 to 300 | 34% | 82.4% | 70% | 63% | 66% / 99% | 94% / 83% | 79% / 96% | 89% / 91% | 98% / 74% |
+| 9 substations | 66% | 95.0% | 85% | 18% | 41% / 91% | 84% / 48% | 68% / 67% | 77% / 53% | 92% / 37% |
+| 129 buildings, hourly | 59% | 93.4% | 82% | 7% | 24% / 82% | 61% / 33% | 37% / 59% | 55% / 38% | 81% / 20% |
+
+The target for `peak_upper_kw` is 85% to 95%. The large sums miss it: their range is a cold spell, in which the steps' forecasts are too low as well.
+In it, the probabilities are too low, and on the substations they are too high: a third of the alarms near 0.6 came true. The alarms are about as good as those of `upper_kw` at equal recall;
+what the probability adds is the choice of that trade-off. The method was chosen on these meters, though not on the first row's sums.
+
+### Cost
+
+The peak adds about 0.07 ms of CPU time to a batched forecast of 4 steps, and 0.16 ms to one of 96 (`python benchmarks/forecasting/live_accuracy_cost.py --horizon H`).
+A node forecasts all its rated devices for each listing. With 3 nodes on three cores of a busy Intel Xeon machine and a horizon of 96, `meshfl overloads` takes
+0.5 s for 30 devices and 13 to 15 s for 12,000 (`python benchmarks/runtime/command_times.py overloads --devices N`). `meshfl device rate` takes 4.5 s for 400,000 devices.

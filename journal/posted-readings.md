@@ -1,7 +1,7 @@
 # Storing posted readings
 
 Figures are measured on a 32-core AMD EPYC virtual machine with other work running, one run each.
-Current end-to-end figures are in `docs/getting-started/own-data.md`.
+The last section has end-to-end figures.
 
 ## The problem
 
@@ -133,3 +133,17 @@ at a load average of 40 to 70 on 32 cores, so the wall times overstate those of 
 Single forecasts had a p99 of 2.5 s. Peak memory was 52 kB per device, against a target of 40. The buffer
 by itself takes 22.6 kB. A window of 16-bit loads would save 11 kB, but changes the models' inputs and
 was not built.
+
+## Figures at commit 07684d0f
+
+A node keeps every posted reading in `readings.sqlite`, with its timestamp to the microsecond and its
+load as a 32-bit float. Memory holds only the window, with 16 significant bits per load, which is
+within 0.004%. Measured on a real one-device node, on a busy 32-core AMD EPYC virtual machine,
+one run each:
+
+| `python benchmarks/runtime/node_storage.py` | Result |
+|---|---|
+| `posts`: a year of 15-minute readings, one request each | 6.9 bytes per reading with the write-ahead log, 5.4 without |
+| `posts --jitter 1`: the same with random fractions of a second | 10.9 and 9.4 bytes |
+| `start --days 30`: one stored reading a second | A forecast 1.4 s after the start, 82 MB resident |
+| `start --days 365` | 1.6 s, 82 MB |

@@ -4,7 +4,7 @@
 and tracked both models' errors with a half-life of 12 hours. That needs state, and 0.7 s of training per device.
 
 **The private model is the shipped network.** It already fits profiles and autoregressions to the device within each forecast, and its error is
-[within 3%](../docs/concepts/serving.md#accuracy) of the cluster's. Nothing is trained at a start.
+[within 3%](analog-network.md#figures-at-commit-07684d0f) of the cluster's. Nothing is trained at a start.
 
 ## The guard
 

@@ -441,3 +441,19 @@ With 10 times `FIELD_BUDGET_BYTES`, it was ready after 18 s. The manual states t
 **Under 5% churn, 2 of 300 epochs of 800 devices skipped a cluster** at 21a206bb, on the same cores. That history was not kept. Two further runs skipped none in their first 237 and 166 epochs, and
 7 in the next 102, once two more fleets had started on those cores. Each of the 7 followed a collect wave that timed out or a tree that had lost a whole node, and the logs show peers that were silent beyond their timeout.
 That points to starvation, but does not prove it for the first run.
+
+## Figures at commit 07684d0f
+
+Before release 0.4.0, three fleets shared 9 two-core virtual machines, with an MTU of 60,000 and no radio delays. Under load, they
+had a cut of 120 s, 35 faults, a blackout and repartitions. The faults were power loss, kills and pauses (also of
+the proposer), planned restarts, cuts, lossy links, overload, backups, and slow, full, old and empty disks.
+`meshfl verify` passed for each fleet. The journal has the schedule and all runs.
+
+| Transport | Devices / nodes | Round interval | Requests | Longest time to catch up | Checks passed |
+|---|---|---|---|---|---|
+| `stream` | 1,800 / 9 | 1 s | 434,693 | 8.4 s | 22 of 23: two of 7,210 member counts were too low by one |
+| `dtls` | 630 / 9 | 5 s | 449,210 | 17 s | 23 |
+| `dtls` | 45 / 45 | 10 s | 234,666 | 13 s | 23 |
+
+No check requires the majority to train during a cut; `tests/mesh/test_contact.py` does. The checks also omit
+forks, changes of the roster or of settings, clock skew, damaged files, and P5 on the wire.

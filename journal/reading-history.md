@@ -1,7 +1,7 @@
 # Reading large, foreign and live histories
 
 All figures are measured on a 32-core AMD EPYC virtual machine with other work running, one run each.
-Current end-to-end figures are in `docs/getting-started/own-data.md`.
+Current end-to-end figures are in `docs/reference/benchmarks.md`.
 
 ## A 2 GB file on a node limited to 100 MB
 
@@ -49,3 +49,21 @@ times and interval ends, all import to their original values, in 3.6 to 4.5 s ea
 
 Exports label an interval that ends at a clock change by either the old or the new clock. The importer
 tries both conventions per series and keeps the one that loses fewer readings.
+
+## Figures at commit 07684d0f
+
+A node averages a history file in one streaming pass and stores a checkpoint under `cache/` in its
+data directory. It picks up new rows at a restart and every 30 s (`readings_poll_seconds` in
+`node.toml`), parsing only what follows the checkpoint.
+Each pass compares the SHA-256 of all bytes before the checkpoint, and a Parquet file's schema, and
+parses the whole file again if either has changed. Steps to which later rows return are read again, which
+takes a shuffled file a further pass for each 4 million rows. The cache holds raw step means: protect it like the readings.
+
+Measured with `python benchmarks/runtime/large_history.py --format csv` (or `parquet`) on a real one-device
+node, on a busy 32-core AMD EPYC virtual machine. Ranges cover three runs, one of them with `--evict`.
+
+| 2 GB at one reading a second | CSV, 67 million rows | Parquet, 148 million rows |
+|---|---|---|
+| Cold start until it serves a cluster model | 17 to 22 s | 10 to 16 s |
+| Peak resident memory, node and reader process together | 200 to 202 MB | 197 to 205 MB |
+| Steady resident memory | 83 MB | 83 MB |

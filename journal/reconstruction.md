@@ -63,3 +63,32 @@ that may also post can still bisect a reading by adding a second one to its step
 
 **Not tried.** An observer that chooses the models, and a decoder aimed at the origins that a
 contribution to the residual layer covers.
+
+## Figures at commit 07684d0f
+
+A leaf's parent and gossip peers see its update before any merge.
+`python experiments/reconstruct_readings.py FLEET` trains decoders on half of a fleet and reports the
+share of the variance of the other half's scaled readings that they recover (R²; 1 is exact).
+Measured on the Swiss households:
+
+| History | Signature | Profile in round 1 | Newest reading, from one update | From two consecutive updates and losses | The same, with the network's | All readings, from one gradient |
+|---|---|---|---|---|---|---|
+| 2 days | 0.28 | 0.44 | 0.31 | 0.42 | 0.40 | 0.01 |
+| 7 days | 0.20 | 0.37 | 0.17 | 0.19 | 0.17 | 0.00 |
+| 27 days | 0.17 | 0.25 | 0.11 | 0.15 | | |
+
+The last two columns are from `--network`, in which every device sends the network's gradient and loss in every round. They add only noise for these decoders.
+So do the scores of live accuracy: `--accuracy added` moves the R² of two consecutive rounds by under 0.01 either way, as another device's scores do, and they reach 0.00 alone.
+
+A neighbor thus learns the rough shape of a device's typical day and week. It learns neither the load
+in kW nor, with these decoders, a single reading. The protections are:
+
+- No signature under two days of readings, and no update or loss under 1.5 days.
+- A profile is sent only for a day type with 1.5 days of readings, and with noise.
+- Statistics, gradients and losses carry secret random weights that change with every new reading.
+- A score of live accuracy has such weights and secret origins. Its unit is its own day's mean load, so it does not tell a high day from a low one.
+- The origins and events of a gradient are secret too, and it has 1,024 of the network's 10,000 dimensions.
+
+This is not differential privacy: a better decoder may recover
+more. In a large cluster, an update describes only one part of the history, without naming it.
+A load that repeats exactly every day equals its profile, up to scale.

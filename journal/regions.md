@@ -109,3 +109,26 @@ The targets were 180 s and 400 s to a model, and 90 s for a round. So regions al
 | `init` of 4 million devices in 320 regions | | 95 s under the profiler, 6.8 GB: 33 s to divide, 30 s to plan the trees, 20 s to write |
 
 The histories were 40 renamed copies of a real run of two regions.
+
+## Figures at commit 07684d0f
+
+Keep one log if the mesh rarely splits and one model per group matters. Choose regions if towns hang on a few links, or if rounds take too long: a region's round does
+not depend on the fleet's size. The two cluster-tree modes keep one log, and spread the load of its root.
+
+| Simulated | One log | Regions | `cluster-parents` | `cluster-aggregators` |
+|---|---|---|---|---|
+| Chains per group | 1 | 1 per region | 1 | 1 |
+| Devices that train after two crossing cuts | 17% (0 to 54%) | 85% (81 to 89%) | As one log | As one log |
+| After four towns lose their bridges | 0% | 99% | As one log | As one log |
+| After a storm that restarts a tenth of the devices, and destroys 30% of those | 100% | 97% (93 to 100%) | As one log | As one log |
+| Time to model | 78 s | 65 s | 80 s | 80 s |
+| Round: median, longest | 29, 31 s | 24, 40 s | 38, 45 s | 48, 52 s |
+| Bytes per device and round: mean, busiest | 6.0, 84 kB | 8.3, 129 kB | 10.3, 111 kB | 10.2, 107 kB |
+
+The shares are the mean and the range of 5 seeds of `python benchmarks/radio/region_availability.py`: 12,800 devices in 32 regions, with every message. The cluster-tree modes
+use the same quorum, and were not run there. The other rows are one seed of 12,000 devices, in 4 regions or none, in minutes 10 to 55:
+`python -m benchmarks.radio_field --meshes regional --devices 12000 --link-profile wisun-150 --conditions restarts --intervals 3 --seeds 1`, with `--region-size 3000` or
+`--aggregation-mode MODE`. Regions do not relieve the busiest device, because each root still sums all groups.
+
+Measured on 4 busy cores, `init` takes at most 95 s and 6.8 GB for 4 million devices in 320 regions. `verify` holds one region per worker process. For 1 million devices and 11 rounds it
+takes 22 s, and `report` takes 45 s and 2.1 GB before it evaluates the models.

@@ -8,7 +8,7 @@ trained alone was within 0.7% of the fleet. A prototype closed the gap with a pr
 
 The design was tuned on the Swiss households, the buildings and `regional`. The homes and the SimBench
 profiles were first scored afterward, and decided nothing. Figures are measured offline, one run each,
-as held-out error over that without the layer. Current figures are in `docs/concepts/forecasting.md`.
+as held-out error over that without the layer. Current figures are in `docs/reference/benchmarks.md`.
 
 | Layer, shared by the fleet | Swiss, horizon 4 | Buildings, horizon 4 |
 |---|---|---|

@@ -108,3 +108,33 @@ yet its vouched votes decided it. The commit ended the voucher, and the fleet ha
 returned. Requesting a marker in a boot's first wave would only narrow that window. Withholding the vote would
 also deny it to a supermajority. The replica now votes as unconfirmed for such a record, so the proposer abandons
 it and creates one that follows the marker.
+
+## Figures at commit 07684d0f
+
+On SIGTERM, a node stops voting and offers a nonce to its neighboring nodes: to one, and to twice as
+many more every 0.5 s. The first that answers is the *holder*, and keeps the nonce in memory. The node
+then writes a *seal* that names it. This takes at most 3 s.
+
+After the restart, the holder vouches for the disk once, and for the next epoch only. So a bare
+majority keeps its quorum through a restart, and a restored copy of the disk gains nothing. A boot that stops cleanly before the voucher arrives
+leaves it to the next one. A vouched
+vote counts only for a record that will confirm the device, or that the seal lists. So a stopping proposer
+gives up its undecided record, and a vouched node that stops again also lists the accepted record that names it or, if it is unnamed, would confirm it. The node
+requests that epoch at once. When it commits, the devices serve their sealed version or a newer one.
+If another epoch was decided while the node was down, they serve the next new version instead.
+
+| Fleet, with rounds of 15 minutes | From the start of the API until all devices serve |
+|---|---|
+| 200 devices on 5 local nodes, `stream` | 0.4 to 0.9 s (measured, 7 restarts) |
+| 6 local nodes of one device, `dtls` | 0.1 to 10 s (measured, 8 restarts in quick succession) |
+| 1,000 devices on 100 nodes, `wisun-150` | 12 to 14 s (simulated, 7 restarts 5 minutes apart) |
+
+Each figure is from stopping one node at a time cleanly, starting it, and polling every device's status.
+The long times come from a collect wave that is repeated after a relay's restart.
+Without a quorum, a restarted node forecasts from its local model. The voucher alone cannot show that
+no other boot of the same disk served a higher version while the holder was cut off.
+
+There is no voucher after a crash, with a failing disk, or if the neighbor has restarted too. The
+fleet then needs a confirmed majority without that node, or over three quarters of all voters.
+Otherwise it pauses, and `meshfl status` says `no quorum: ... after unplanned restarts`. Start or
+reconnect more nodes or, if they are lost, recover.

@@ -53,3 +53,19 @@ At 1,000,000 devices the first version took 4.3 to 5.4 s and the last 2.4 to 2.8
   held-out range now starts after the last revealed step.
 - The demo was to audit privacy too. A run of its size captured 312 MB, and the audit took 132 s
   (measured), so the demo checks P1 to P4 and leaves P5 to `meshfl audit`.
+
+## Figures at commit 07684d0f
+
+Measured with 400,000 devices, where a mock server stands in for 1,000 nodes, in headless Chromium
+without a GPU, on a shared 32-core machine:
+
+```sh
+meshfl generate fleet --devices 400000
+python benchmarks/runtime/observers.py fleet --nodes 1000
+```
+
+| Operation | Time |
+|---|---|
+| `meshfl status` | 1.9 to 3.1 s; 0.7 to 1.0 s with `--nodes 32` |
+| From `meshfl dashboard` to the first map | 3.7 to 5.6 s |
+| One frame while zooming | 28 ms median, 43 ms at most |

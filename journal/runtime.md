@@ -103,3 +103,29 @@ delayed writes, but not the kernel's page cache; only a machine's real power los
 The first process tests expected new versions from 9 devices of several kinds with one of 3 nodes
 down. Those devices formed clusters of exactly 3 members, which correctly cannot save a version with
 one absent. The tests now use one kind of device, with the same assertions.
+
+## Figures at commit 07684d0f
+
+### Requests and training
+
+While a node trains, sustained HTTP traffic gets a fifth of its time; otherwise it gets all of it. A
+burst of 0.12 ms of request time per device (at least 0.25 s) is not throttled, and single requests
+overtake listings for as long; after that they share the time. Sixteen forecast clients on one node slowed rounds by a factor of 1.2 to 1.3
+(measured with `python benchmarks/runtime/forecast_flood.py`).
+
+A node refuses the requests that exceed its share.
+
+### Start and latency
+
+On one 32-core virtual machine that other jobs kept at a load average of 25 to 40. Ranges cover
+three runs. `B` stands for `python benchmarks/runtime/node_runtime.py`, whose nodes train back to back
+while clients also post readings and list all devices.
+
+| Figure | Value | Command |
+|---|---|---|
+| First response after exec, 12,500 devices | 1.2 to 1.4 s | `B` |
+| Forecast p99 with 5 s per fsync (one run) | 16 ms | `B --devices-per-node 400 --nodes 3 --write-delay 5 --seconds 20` |
+| `init`, 400,000 devices on 1,000 hosts | 13 to 15 s | `meshfl init FLEET --state STATE --hosts @FILE` |
+
+Serving has the latency and memory of nodes with 12,500 devices,
+and forecasting the memory of a one-device node.

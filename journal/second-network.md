@@ -6,7 +6,7 @@
 **Decision.** The shipped parameters stay. A second network had a better mean, but failed as many tests, partly other ones. Faults of absurd size
 are now gaps before the network sees them, and the cluster's adapter corrects the mean.
 
-Pairs are 4 leads / a day. Figures are single runs on the tuning meters; [serving](../docs/concepts/serving.md#accuracy) has the final ones.
+Pairs are 4 leads / a day. Figures are single runs on the tuning meters; [another entry](analog-network.md#figures-at-commit-07684d0f) has the final ones.
 
 ## Extreme readings
 

@@ -6,7 +6,7 @@ a day to follow. Every device fitted its correction again for each version.
 
 Figures are measured offline, one run each, as normalized MAE on the last 20%. "Swiss" omits the five
 meters whose load grows over fivefold, except in totals. Each row changes one thing in the design of
-that moment. Current figures are in `docs/concepts/serving.md` and `docs/concepts/forecasting.md`.
+that moment. Current figures are in `docs/reference/benchmarks.md`.
 
 ## A correction that outlasts versions
 

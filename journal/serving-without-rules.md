@@ -9,7 +9,7 @@ No measure showed how often the rules failed, so `benchmarks/forecasting/` came 
 episodes at 4 leads had over 3 times the oracle's error, and 20% a day ahead. The worst had 3,570 times.
 
 **Decision.** Every model takes one path: rounding, the model as one expert of the analog network, and the bound. It keeps no state. That
-removed about 2,100 lines of the product, with the fit cache and the background task. [Serving](../docs/concepts/serving.md) has the final figures.
+removed about 2,100 lines of the product, with the fit cache and the background task. [Another entry](analog-network.md#figures-at-commit-07684d0f) has the final figures.
 The following ones are single runs on the tuning meters, with parameters from 6,000 training steps.
 
 | Change by itself | MAE over 0.4.0 at 4 leads, five fleets | Episodes over 3, at 4 leads / a day |

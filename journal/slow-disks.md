@@ -32,3 +32,25 @@ written with the commit.
 devices said `training`. The status now covers both stores. The devices keep voting, since their votes
 are durable. Nothing retries a refused post, so the node probes the store. The probe is larger than
 the failed write, because a small one could fit in the log too.
+
+## Figures at commit 07684d0f
+
+The proposer sets a write timeout for each epoch: a twelfth of the round interval or of a recent
+epoch's duration, and at least 0.15 s. It is 5 s for a new fleet's first 3 epochs. No wave waits for
+a disk that fails or exceeds the timeout. A write that is merely slower than a
+wave's timeout is awaited only in an epoch that has lacked a quorum without it.
+If the quorum needs slower disks, each failed attempt doubles
+the timeout, up to 30 s. If a cluster's majority needs them, the timeout rises to what they report, within the
+same limit. That slows the rounds of all clusters.
+
+The devices on such a disk report `paused` with the cause, and their forecasts are stale; slowness is
+reported after 2 s. A cluster with half of its members on full or frozen disks pauses too. A proposer whose
+disk is bad for 2 epochs hands its role to another machine. The node probes such a disk after 2 s without a write, so
+the pause ends without a round. If the fleet lacks a quorum, the recovery also ends the root's backoff.
+
+If only the writes of readings fail, the devices report the same, but still vote and train on the
+readings they have. The node tries a write every 2 s, so this clears without another post.
+
+With one slow, frozen or full disk among 6 local nodes and 600 devices, rounds of 1 s took at most
+1.12 s on average, and the longest 1.50 s (measured on a busy machine, 15 rounds per fault;
+`python benchmarks/runtime/slow_disk.py`).

@@ -42,3 +42,19 @@ residual of 1.79 against the 0.1 required. Coarsened cuts take 167 s with ARI 1.
 The prototype contracted at every hop beyond its limit, for 45 µs per device. Concatenating bytes up
 to 96 supernodes and then contracting to 72 leaves most devices without any numeric work: 13 µs per
 device (measured, `benchmarks/clustering/cluster_quality.py`), with a larger summary.
+
+## Figures at commit 07684d0f
+
+A signature takes about 130 µs of CPU time and an assignment 7 µs. Merging summaries takes a mean of
+35 µs per device, and the cuts 50 to 190 ms, whatever the fleet's size (measured at 20,000 and 100,000
+devices on a busy AMD EPYC machine). A summary averages under 500 B, and reaches 19 kB next to the
+root. A partition of 8 groups takes 1.2 kB. `benchmarks/clustering/cluster_quality.py` prints these figures.
+
+Radio time to partition 400,000 devices, against a deadline of 900 s. It excludes building the tree
+and committing the epoch (`python benchmarks/clustering/partition_deadline.py --link-profile NAME`).
+
+| Design | `wisun-150` | `wisun-50` |
+|---|---|---|
+| All signatures to one device (computed lower bound) | 1,231 s | 3,694 s |
+| Power iteration on the device graph (simulated) | First cut not converged at 900 s | The same |
+| Coarsened cuts (simulated), ARI 1.000 | 85 s | 203 s |

@@ -52,7 +52,7 @@ Wrong guesses:
 
 A second design flushed the collect wave at 1.1 times the second longest of the last 8. Its ratios (kill 0.9 to 1.0, return
 0.4 to 0.9, crash loop 1.5 to 2.2, proposer 1.1 to 1.4) came with normal gaps of 2 to 11 s, and are within the noise of the
-[default's](../docs/operating/operations.md#figures). It discards the updates of whichever healthy node is last, so it was not kept.
+[default's](#gaps-between-versions). It discards the updates of whichever healthy node is last, so it was not kept.
 
 ## A deadline per awaited neighbor
 
@@ -80,3 +80,53 @@ What remains, from traces of shorter runs:
 - In simulations, a node that returns during a collect wave starts to train late, and the wave waits for it.
 - From the ninth trial on, every second slow proposer gave a ratio of 3.9 to 6.3. The other trials all hit one node, whose recovery time had then
   doubled to 60 s. It was probably suspended again while the second node was slow, which left clusters without a majority. This is not confirmed.
+
+## Figures at commit 07684d0f
+
+### Suspension of a slow node
+
+A node on stream links measures the time in which it has work and gets no CPU time. Pauses,
+CPU quotas and competing processes cause that; a long computation does not.
+
+| Step | Rule |
+|---|---|
+| The node is *starved* | It was paused for 70% of the last second, or of a quarter of an epoch if that is longer; or it lost 70% of the last 20 s in any way |
+| A peer *suspends* it | The peer gets half of the CPU time that it asks for, and 3 times the node's share. So evenly loaded nodes are not suspended |
+| Rounds go on without it | It leaves all its links, so nothing queues for it. The tree is repaired as after a crash, and a proposer on it is replaced |
+| It returns | At the first epoch after 0.5 s without starvation. That time doubles, up to 60 s, with each relapse within 60 s. It is 0.5 s again if clusters that all trained without the node begin to pause |
+
+Meanwhile its devices serve their last version, and report `paused` with `the node is slow`; their
+forecasts are marked stale. It still takes readings and signed changes. Its peers log `suspending` and `resuming`.
+
+A node that stays starved is resumed, and rounds wait for it:
+
+| Condition | After | For |
+|---|---|---|
+| A peer sees no new epoch: the quorum or that peer's only path needs the node | 4 epoch times, at least 5 s | 3 epochs, at least 60 s |
+| Some cluster gets no version, such as one with half of its members on the node | 60 s | 3 epochs |
+| Otherwise | 900 s | 3 epochs |
+
+Rounds always wait for a slow node before the first version, and if epochs are 60 s or more apart, as at the
+default round interval. They also wait for a node that has a slower processor or more devices, but gets its CPU time.
+
+### Gaps between versions
+
+`python benchmarks/runtime/version_gaps.py` measures the longest gap between a cluster's saved versions over the mean
+gap before the fault, on 5 real nodes with 20,000 devices, under churn and requests. Pass `--meshfl` twice to
+alternate two installations. Measured with `--faults FAULT --seed 151`, each fleet on its own 8-core
+virtual machine. The normal gap is 1.8 to 2.6 s. The targets apply to the worst trial, and none is met.
+
+| Fault | Target | Median | Worst | Trials |
+|---|---|---|---|---|
+| None | | 1.1 | 3.0 | 20 |
+| A node is killed; it returns | 1.5 | 1.3; 1.4 | 1.9; 2.8 | 20 |
+| A crash loop | 1.5 | 1.4 | 2.8 | 20 |
+| A node runs a tenth of the time | 1.5 | 1.5 | 2.2 | 20 |
+| The proposer's node does | 1.5 | 2.1 | 6.3 | 17 |
+| The proposer's node is killed; it returns | 2; 1.5 | 1.6; 1.4 | 3.1; 2.0 | 20 |
+
+P1 to P4 held in each run of 20 trials. The run of 17 was stopped before its check. In it, one node had been slow so
+often that it stayed suspended for up to 60 s after each fault, and the worst trials slowed a second node.
+
+Under 5% churn alone, none of 1,000 simulated epochs of 200 devices skipped a version
+(`python benchmarks/runtime/skipped_versions.py --link-profile wisun-150 --round-interval 900`).

@@ -38,3 +38,16 @@ fleets under about 100 devices easier to score well on.
 
 **The long mesh.** A square of 400,000 devices is 411 hops across. An aspect ratio of 9.6 was computed to
 give 900, and measured 898.
+
+## Figures at commit 07684d0f
+
+Measured with `python benchmarks/runtime/data_speed.py`, four runs on one core of a busy 32-core AMD EPYC
+virtual machine.
+
+| Operation | Time |
+|---|---|
+| Generate 400,000 devices (1,000,000, one run) | 2.7 to 3.6 s (7.0 s) |
+| Read their `devices.csv` and `links.csv` | 1.8 to 3.5 s |
+| Open a node's 12,500 devices | 2 to 3 ms |
+| Expand 28 days of one device, once | 63 to 131 µs |
+| Fetch an expanded window | 3 to 6 µs |

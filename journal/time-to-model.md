@@ -295,3 +295,112 @@ at 400,000 devices (computed). Sending each subtree only its own part of the lis
 
 Three alternating runs with seed 227 gave e62e2187 a time to model of 16.1 s (15.5 to 16.4), against 16.8 s (15.4 to 17.7) for 0.4.0: no gain. The round with a kill took 7.6 s against 7.9 s.
 [The cold start without a choice wave](complete-member-table.md#at-400000-devices) has the next figures.
+
+## Figures at commit 07684d0f
+
+### One machine
+
+Measured on an otherwise idle AMD EPYC virtual machine with 32 vCPUs and 128 GiB, on a shared host, with OpenBLAS
+limited to AVX2 and compiled bytecode. A client requests 40 forecasts a second, of uniformly drawn devices. The first
+table has the median and range of three runs, alternating with release 0.2.0, in which every device trains.
+
+```sh
+python benchmarks/time_to_model.py --devices 400000 --nodes 32 --sample 400 --seed 179 --rounds 3 --fault kill
+python benchmarks/runtime/command_times.py up --devices 400000 --nodes 32
+```
+
+| Figure | Target | 0.3.0 | 0.2.0 | Met |
+|---|---|---|---|---|
+| Time to model | 9 s | 11.3 s (10.9 to 12.3) | 18.5 s (17.3 to 21.1) | No |
+| The same with `--set training_sample_size=0` | 12 s | 15.0 s (14.6 to 16.3) | The same | No |
+| The whole `meshfl up --rounds 1`, with provisioning | 13 s | 14.8 s (14.4 to 15.1) | 25.1 s (24.1 to 25.4), not verified | No |
+| Bootstrap, until the partition is committed | | 7.9 s (7.5 to 7.9) | 9.1 s (8.8 to 10.9) | |
+| Round 1, until 99% serve it | | 2.9 s (2.9 to 3.7) | 9.4 s (8.5 to 10.2) | |
+| Round 3, in which a node is killed | 9 s | 3.9 s (3.8 to 4.6) | 8.3 s (7.7 to 8.4) | Yes |
+| The same with `--set training_sample_size=0` | 9 s | 7.0 s (7.0 to 9.6) | The same | In two runs |
+| Peak memory per device | | 29.8 kB | 31.9 kB | |
+| Message bytes per device and round, mean | | 19.1 kB (18.2 to 20.5) | 5.9 kB (5.7 to 5.9) | |
+| The same, busiest device | | 267 kB (255 to 353) | 75 kB (73 to 76) | |
+
+Release 0.5.0 (c1fa37b) ran the first command three times with `--sample 200 --seed 313 --rounds 8`. The round with the kill depends on the node
+that the seed selects, and on the machine: another set of three runs, with seed 311 on a contended host, took 11.4 to 15.3 s.
+
+| Figure | Target | 0.5.0 |
+|---|---|---|
+| Time to model | 9 s | 14.6 s (14.6 to 14.7) |
+| The last round, in which a node is killed | 5 s | 10.6 s (10.5 to 11.0) |
+| Round, p50 | 3 s | 4.8 s (4.8 to 4.9) |
+| Message bytes per device and round, mean | 8 kB | 17.0 kB (16.9 to 17.1) |
+
+Release 0.4.0 (d840653) ran 100 rounds on a busy machine, with the kill moved to the partition's epoch (`at_phase="commit"`) and a
+restart after 30 s. It saved all 800 versions, and each of 490,846 restarted devices waited at most 2 rounds.
+A round took 6.3 s at p50 and 28.5 s at p99.
+
+The next figures are single runs of `time_to_model.py --devices 400000 --nodes 32 --sample 400`:
+
+| Further arguments | Figure | Target | Result | Met |
+|---|---|---|---|---|
+| `--seed 149 --rounds 100` | Round, p50 / p99 | p99 4 s | 6.2 / 15.9 s | No |
+| | Rounds until a restarted device serves, p50 / p99 / maximum | 3 | 1 / 2 / 3 | Yes |
+| | Skipped versions | 0 | 0 of 800 | Yes |
+| `--seed 167 --rounds 20 --set training_sample_size=0` | Round, p50 / p99 | p99 5 s | 6.2 / 9.6 s | No |
+| `--seed 163 --rounds 3 --fault freeze` | The round in which a node freezes | 9 s | 6.8 s | Yes |
+| `--seed 163 --rounds 3 --fault kill --fault-target proposer` | The round in which the proposer's node is killed | 9 s | 8.3 s | Yes |
+| `--seed 163 --rounds 1 --parquet` | Time to model from `readings.parquet` | 18 s | 14.6 s | Yes |
+| `--seed 167 --rounds 1 --devices 3000000` | Time to model | 100 s | 115 s | No |
+| | Peak memory of all nodes | 128 GiB | 66 GiB | Yes |
+
+The host was contended during the 100 rounds: the vCPUs waited for it 29% of their runnable time, and time to model
+was 31.9 s. The last 50 rounds had a median of 5.0 s and a maximum of 7.0 s, so they miss the target too.
+
+`python benchmarks/runtime/command_times.py init --devices 400000` provisions one node per device in 90 s (one run; target 120 s).
+
+**Roofline (computed).** Each core has 12,500 devices. Alone on a core, a device needs about 70 µs to
+generate its readings, 155 µs for its signature, 112 µs for its first update and, with a minimal protocol,
+25 µs for each of two epochs. With 1.2 s of startup, that is 6 s if every device trains, and 4.7 s with
+the samples, which hold 4% of the devices. The measured times are about 2.5 times those. With all 32 vCPUs busy,
+the three kernels take 1.7 times as long, and the protocol takes 160 µs per epoch (profiled).
+
+Serving has the live cycle, and slow nodes the gaps under faults.
+
+### Against a peer
+
+Federated averaging of a 32-32-4 perceptron, 16 SGD steps per round, 10,000 devices, no churn. Measured on
+the same 8 vCPUs of that machine, in three alternating runs each. meshfl runs on real nodes with
+TLS, fsync and consensus. pfl runs 8 workers and a NumPy model, with no device network and no disk.
+
+```sh
+taskset -c 0-7 python benchmarks/peers/pfl_throughput.py --rounds 10   # needs: pip install pfl torch
+```
+
+meshfl completes 2.06 times the device-rounds per second of pfl (1.55 to 2.46), which misses the target of 2.5.
+
+### What the fixes of 0.4.0 cost
+
+Measured on a busy 32-core machine against 0.3.0, unless noted. The journal has each method.
+
+| Fix | Cost |
+|---|---|
+| All, in the main job | Time to model rises by about a quarter on an idle machine |
+| Verified stores | About 2.5 s per GB at each start |
+| Readings that survive a damaged log | 3 fsyncs per post instead of 1 |
+| Votes that survive a truncated log | 2 fsyncs per commit of the state instead of 1 |
+| Noticing a damaged index | About 5 times the CPU time of a small commit |
+| Ended long faults | The device is fitted at every step for up to a week |
+| Corrections in history files | Each change of a file reads all of it |
+| The last row of a timestamp | An unsorted file of 8 million rows takes 11 s and 375 MB instead of 2 s and 120 MB |
+| Exact member counts | Two more traversals of the tree per partition (computed) |
+| Contact on field links, and witnesses' successors | Under churn, storms and cuts, 20 to 37 kB per device and round instead of about 16. Idle links are unchanged (simulated) |
+| Successors | While a round is on no connected node and any voter is absent, blank and new devices are not ready |
+| Keys in the roster | 16 bytes per replaced node, and one early round per `revoke` or `replace` (computed) |
+| Named boots, and a longer lineage | 17 bytes of roster per named node (computed), and up to 45 kB per whole record |
+| Copies of other nodes | A fleet of over 1,024 nodes (256 on field links) needs 50.5% of its devices to train (computed) |
+| Readiness after a crash | One early round per node crash, and up to 5 after a disk recovers (computed) |
+| Stable members | A device whose load changes stays in its frozen cluster until that resumes |
+| Resumed clusters | At most one more epoch without versions, after a repartition without them (computed) |
+| Clusters on slow disks | All rounds wait for the disks that one cluster's majority needs, up to 30 s per write |
+| Current exports | On field links, `export` takes 60 s for about a round after a witness stops |
+| Bounded send buffers | A backlog of over 1 GiB closes a stream connection |
+| Contact over added field links | 0.35 kB per link and round (computed) |
+| Readiness | Nodes are unready from a revocation until its epoch. A repartition, `horizon` or `model` waits up to 3 epochs for an ending cluster's witnesses |
+| Import from the whole input | 1.5 to 1.8 times the CPU time. Parsing a quoted CSV file takes up to 4 times as long, also on a node |

@@ -76,3 +76,27 @@ the CPU time of a run of 2 rounds subtracted.
 | The same for the busiest device | 7,313 | 7,378 |
 
 The busiest device gains nothing: it still relays a sum, and every vote and version.
+
+## Figures at commit 07684d0f
+
+About `training_sample_size` members of a cluster train in a round. If that is one member in n, each
+trains once in every cycle of n epochs, at a position that is drawn anew for each cycle. The others still
+vote, count towards the cluster's majority and serve each version. n falls if few members have enough history.
+
+After 40 rounds of `linear`, sampling changes a cluster's served error by at most 0.02%, and that of a 2% subgroup by
++0.06% on average (-0.5% to +0.4% by seed). This was measured without the protocol, on generated readings:
+
+```sh
+python benchmarks/forecasting/sample_accuracy.py --members 16384 --subgroup-fraction 0.02 --seeds 1 2 3 4 5 6 7 8
+```
+
+A sampled member trains when it holds the previous commit durably. The tree adds the
+updates, each with weight 1 and at most once. An update that is late or lost is left out. If a custom model's
+updates differ in length, each relay keeps those of the most frequent one, and logs an error.
+
+A version needs the updates of over half of the sampled members that have enough history, and of at least
+3. An absent member is presumed to have enough history. In rounds that train the
+network, every sampled member sends an update, but only a few add a gradient.
+
+If neither the proposer nor a member has the head's model, the cluster skips an epoch, in which the proposer fetches it from a
+holder or replica. If no connected node has it, the chain continues from the newest earlier model that one has.

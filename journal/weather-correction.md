@@ -48,3 +48,25 @@ the gain with a real feed is unverified. 100 households with the weather of anot
 A unit that is wrong throughout does no harm, since the device learns it: Fahrenheit gave 0.83 of the error without weather on six generated solar sites, and Celsius 0.85.
 After a correct history, one issue in Fahrenheit gave 1.17, and one without irradiance, as kW/m² is after rounding, 1.43. The file's reader now refuses kW/m², and a device ignores
 temperatures that are 20 K above its history. The check is one-sided, so that a cold spell still counts. Zeros for missing irradiance look like a dark day, and stay a known issue.
+
+## Figures at commit 07684d0f
+
+The table gives the error of `median_kw` relative to no weather, and in parentheses the coverage of the 80% interval. The target is 0.88 for the substations a day ahead.
+
+```sh
+python benchmarks/forecasting/weather_accuracy.py FLEET --actual WEATHER.csv --seeds 11 12 13
+```
+
+| Weather | 9 substations | 129 campus buildings | 100 generated devices |
+|---|---|---|---|
+| None | 1 (77.6%) | 1 (77.5%) | 1 (77.0%) |
+| On time, a day ahead | 0.855 (78.5%); other seeds 0.837, 0.842 | 0.991 (77.7%) | 0.921 (77.4%) |
+| On time, the first 4 leads | 0.984 | 0.994 | 0.986 |
+| Each issue 12 hours late | 0.864 (78.3%) | 0.992 (77.6%) | 0.932 (77.2%) |
+| Each issue 48 hours late | 0.984 (77.0%) | 0.998 (77.5%) | 0.997 (76.7%) |
+| One issue in 3 days | 0.940 (77.8%) | 0.996 (77.6%) | 0.986 (77.0%) |
+| Wrong: that of 9 days earlier | 1.000 (77.6%) | 1.000 (77.5%) | 1.000 (77.0%) |
+
+The forecasts are simulated from the actual weather, every 6 hours. At a lead of 12 hours they err by 1.5 K, 25% of the irradiance and 1.2 m/s; at a day by a fifth more.
+The constants were chosen on the same substations and buildings, with other forecast errors. No substation got worse; the worst building lost 2%, and the worst generated device 12% at its 40 origins.
+Forecasting credits the data.

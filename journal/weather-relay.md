@@ -39,3 +39,31 @@ child's first beacon. Waiting for the child's first wave reply saved only a tent
 The mean meets the budget, but 1 to 4% of the devices exceed it. A relay with 20 children sends 20 replies. And one gateway must send every zone once, so its cost, and that of
 the paths from it, grows with the number of zones under any design. Those paths raise the mean from 5.4 to 7.2 kB between 2,000 and 20,000 devices with zones of 120.
 The first day's history adds a mean of 27 to 43 kB, once.
+
+## Figures at commit 07684d0f
+
+Bytes sent per device, simulated on `wisun-150` with four issues a day and one gateway in a corner. The target is 30 kB a day.
+
+```sh
+python benchmarks/radio/weather_traffic.py --devices 20000 --zones-per-axis 13
+```
+
+| Devices, zones | Mean a day | 99th percentile | Maximum | Devices over 30 kB | An issue reaches all in | 28 days of history, once |
+|---|---|---|---|---|---|---|
+| 2,000, 16 | 5.4 kB | 31 kB | 57 kB | 1.1% | 15 s | 27 kB in 5 min |
+| 2,000, 64 | 7.3 kB | 76 kB | 152 kB | 3.0% | 20 s | 43 kB in 13 min |
+| 2,000 in 8 regions, 16 | 8.8 kB | 40 kB | 63 kB | 4.0% | 5 s | 35 kB in 4 min |
+| 20,000, 169 | 7.2 kB | 50 kB | 370 kB | 2.5% | 40 s | 41 kB in 31 min |
+
+The devices over the target have many children, or lie on the paths from the gateway, which itself sends about 1.5 kB per zone and day. A gateway in each region
+divides that load. Each run of the command costs a device 1.4 to 2.2 kB on average, so publish at most every 2 hours. Flapping links add about 7 kB a day of repeated notices.
+
+Measured once on a busy Intel Xeon machine, with `python benchmarks/runtime/weather_nodes.py --zones N` and the benchmark of accuracy:
+
+| Operation | Cost |
+|---|---|
+| The command with one issue, for 16 / 1,024 zones | 0.8 s / 1.4 s |
+| The same with 28 days of issues | 1.3 s / 25 s, for 6.8 million rows |
+| A forecast alone in its zone, at 4 / 96 leads | 1.4 ms / 2.3 ms more |
+| Each of many forecasts of one zone | 0.2 ms / 0.5 ms more |
+| Peak memory of a one-device node | About 1 MB more |

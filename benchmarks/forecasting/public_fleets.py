@@ -3,7 +3,7 @@
     pip download --no-deps --dest wheels simbench==1.6.3 citylearn==2.1.2
     python benchmarks/forecasting/public_fleets.py wheels fleets
 
-docs/concepts/forecasting.md credits the data.
+docs/reference/benchmarks.md credits the data.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Real one-device nodes on an emulated radio mesh. See docs/concepts/mesh.md.
+"""Real one-device nodes on an emulated radio mesh. See docs/reference/verification.md.
 
 namespaces  gives each node a network namespace, and the operator a wired path to each
 medium      carries IP packets between mesh neighbors, with airtime, latency and loss

@@ -26,7 +26,7 @@ from meshfl.api import connect_fleet
 
 PILOT_PATH = Path(__file__).parents[2] / "docs/getting-started/pilot.md"
 DEVICE_IDS = [f"pole-{number}" for number in range(1, 6)]
-# The row of the device to which the last block posts.
+# The row of the device to which the page posts a reading.
 POSTING_NODE = 2
 
 
@@ -59,7 +59,7 @@ def run_rehearsal(up_script, post_program, query_script, timeout_seconds):
 
 def run_pilot(fleet, timeout_seconds):
     blocks = re.findall(r"```\w+\n(.*?)```", PILOT_PATH.read_text(), re.DOTALL)
-    topology_script, *rehearsal_blocks, init_script, post_script = blocks
+    topology_script, *rehearsal_blocks, init_script, post_script, gateway_script = blocks
     run_shell(topology_script)
     run_rehearsal(*rehearsal_blocks, timeout_seconds)
     run_shell(init_script)
@@ -81,6 +81,8 @@ def run_pilot(fleet, timeout_seconds):
     forecast = client.get_forecast(device_id)
     if forecast.origin <= previous_origin or forecast.source != "cluster":
         sys.exit(f"the forecast lacks the posted reading or the cluster's model: {forecast}")
+    os.environ["GATEWAY"] = fleet.clients[0].url
+    print(run_shell(gateway_script))
 
 
 def main():
