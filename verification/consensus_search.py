@@ -13,6 +13,9 @@ With a replacement, a last voter runs device 0's next incarnation, beside voter 
 disk. Only proposer 0 knows of it. With a copy, the last voter is a second process of device 0, on
 its first disk. Proposer 0's records name that boot, and proposer 1's the newest boot of voter 0.
 A scope with unnamed devices has two confirmed processes of device 0 instead, which no record names.
+With a statement, a proposer has revoked some voters and must start a generation. They may run on.
+A generation may supersede other decisions, but no version name may get two models. Without an old
+disk, it may supersede only one epoch.
 
 python verification/consensus_search.py [SCOPE...]
 """
@@ -32,6 +35,7 @@ from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.consensus import events, promises
 from meshfl.consensus.acceptor import NOTHING
+from meshfl.consensus.forks import is_conflicting
 from meshfl.consensus.proposer import Phase, Proposer
 from meshfl.consensus.quorum import VoterStatus, decode_vote_set
 from meshfl.consensus.replica import ReplicaCore
@@ -48,6 +52,7 @@ NONCE_STRIDE = 1 << 32
 REPLACED_INDEX = 1
 # With a copy, the two processes of device 0. Each restart adds 1 to the nonce.
 ORIGINAL_BOOT, COPY_BOOT = NodeBoot(1, 100, True), NodeBoot(1, 200, True)
+FIRST_EPOCH = 10**12
 UNNAMED_BOOT = NodeBoot(1, 0, False, FrozenBitMap([0]))
 
 
@@ -85,6 +90,9 @@ class Scope(NamedTuple):
     has_lagging_original: bool = False
     # The devices below this index each run on an unnamed node.
     unnamed_count: int = 0
+    # By proposer, the devices that it knows as destroyed; None if it has no statement.
+    destroyed: tuple = (None, None)
+    has_old_disks: bool = True
 
 
 SCOPES = {
@@ -134,6 +142,17 @@ SCOPES = {
         next_rosters=((0, 1, 2, 3), (0, 1)), prepare_count=3, epoch_count=2, unnamed_count=4
     ),
     "unnamed_seals": Scope(epoch_count=2, restart_count=2, has_seals=True, unnamed_count=1),
+    "statement": Scope(restart_count=1, destroyed=((2,), None)),
+    "skipped_record": Scope(prepare_count=3, restart_count=1, destroyed=((2,), None)),
+    "false_statement": Scope(
+        prepare_count=3, epoch_count=2, restart_count=1, destroyed=((2,), None)
+    ),
+    "intact_survivors": Scope(
+        prepare_count=3, epoch_count=2, restart_count=1, destroyed=((2,), None), has_old_disks=False
+    ),
+    "storm": Scope(restart_count=3, restarts_all=True, destroyed=((2,), (2,))),
+    "five_in_a_storm": Scope(roster=(0, 1, 2, 3, 4), restart_count=1, destroyed=((3, 4), (4,))),
+    "two_statements": Scope(prepare_count=3, restart_count=1, destroyed=((2,), (1,))),
     "interleaved": Scope(is_interleaved=True),
     "interleaved_duel": Scope(prepare_count=3, is_interleaved=True),
     "interleaved_disks": Scope(restart_count=1, is_interleaved=True),
@@ -182,13 +201,31 @@ class ViolationError(Exception):
 
 
 def choose_cluster(epoch):
-    return "ab"[epoch.record.nonce // NONCE_STRIDE % 2]
+    return tuple(epoch.cluster_indexes or "ab")[epoch.record.nonce // NONCE_STRIDE % 2]
 
 
-def add_version(entry, number):
-    parent = entry.head
-    version = Version(parent.cluster_id, number, parent.round + 1, b"model", parent.record_hash)
-    return structs.replace(entry, head=version)
+def add_version(entry, number, model_hash=b"model"):
+    return structs.replace(entry, head=entry.head.build_successor(number, model_hash))
+
+
+def find_conflict(epoch, decided, has_old_disks):
+    """Return how the decision on `epoch` contradicts the `decided` epochs, if it does."""
+    models = {(e.head.cluster_id, e.head.version): e.head.model_hash for e in epoch.record.clusters}
+    for other in decided:
+        is_sibling = other.record.parent_hash == epoch.record.parent_hash
+        has_generation = other.starts_generation or epoch.starts_generation
+        if is_sibling and other.hash != epoch.hash and not has_generation:
+            return f"decides a second epoch {epoch.number}"
+        for head in (entry.head for entry in other.record.clusters):
+            if models.get((head.cluster_id, head.version), head.model_hash) != head.model_hash:
+                return f"gives version {head.version} of {head.cluster_id} a second model"
+        if is_conflicting(epoch, other):
+            return f"decides epoch {epoch.number}, which conflicts with {other.number}"
+        former, first = sorted((epoch, other), key=lambda item: item.number)
+        is_skipped = first.starts_generation and first.record.last_gap[0] < former.number
+        if is_skipped and not (is_sibling or has_old_disks):
+            return f"continues the former generation with epoch {former.number}"
+    return None
 
 
 def apply_input(replica, value):
@@ -235,6 +272,7 @@ class Search:
         self.outcome_counts = Counter()
         self._next_rosters = scope.next_rosters or (scope.roster, scope.roster)
         rosters = (scope.roster, scope.installed or scope.roster, *self._next_rosters)
+        rosters += tuple(filter(None, scope.destroyed))
         self._voter_count = max(map(max, rosters)) + 1
         # Voters with the same rosters and faults are interchangeable.
         classes = {}
@@ -459,7 +497,7 @@ class Search:
 
     def _list_old_disks(self, state, index):
         if not self.scope.has_backups:
-            return state.old_disks if index == 0 else frozenset()
+            return state.old_disks if index == 0 and self.scope.has_old_disks else frozenset()
         disks = (self.objects[disk_id] for disk_id in (*state.old_disks, state.voters[index].disk))
         return {self._intern(Disk(structs.replace(disk.state, is_empty=True))) for disk in disks}
 
@@ -484,11 +522,17 @@ class Search:
             if head.record.ancestor_count < self.scope.epoch_count:
                 nonce = (2 * (10 * proposer + state.prepare_count + 1) + proposer) * NONCE_STRIDE
                 installed = FrozenBitMap(self.scope.installed if proposer == 0 else ())
-                event = events.StartPrepare(head, promised, nonce, installed)
+                resumption = self._build_resumption(proposer)
+                event = events.StartPrepare(head, promised, nonce, installed, None, resumption)
                 machine, ready = self._step_object(state.proposers[proposer], self._intern(event))
                 started = self._set_proposer(state, proposer, machine, self._intern(ready.request))
                 label = f"proposer {proposer} prepares {ready.request.ballot} after {head.number}"
                 yield label, started._replace(prepare_count=state.prepare_count + 1)
+
+    def _build_resumption(self, proposer):
+        """Another list of devices is a later statement."""
+        first, own = self.scope.destroyed[0], self.scope.destroyed[proposer]
+        return own and events.Resumption(FIRST_EPOCH * (1 + (own != first)), FrozenBitMap(own))
 
     def _set_proposer(self, state, proposer, machine, request):
         if not request and state.prepare_count == self.scope.prepare_count:
@@ -524,16 +568,20 @@ class Search:
             is_majority = ready.tally.has_confirmed_majority()
             is_vouched = is_majority and 2 * len(ready.tally.confirmed) <= ready.tally.roster_size
             outcome = "vouched" if is_vouched else "majority" if is_majority else "supermajority"
-            self.outcome_counts[outcome] += 1
+            self.outcome_counts[outcome if ready.tally.has_usual_quorum() else "survivors"] += 1
             if self._has_second_process and subset[-1] and 0 in ready.tally.confirmed:
                 self.outcome_counts["confirmed_successor"] += 1
         elif ready.proposed:
             self.outcome_counts["recovery"] += 1
         elif machine.phase is Phase.PREPARED:
-            self.outcome_counts["abandoned" if votes.accepted else "new_record"] += 1
+            outcome = "abandoned" if ready.tally.has_usual_quorum() else "skipped"
+            self.outcome_counts[outcome if votes.accepted else "new_record"] += 1
             first, second = machine.head.record.clusters
             clusters = first if proposer else add_version(first, ready.next_number), second
             roster = BitMap(self._next_rosters[proposer])
+            if any(self.scope.destroyed):
+                clusters = self._plan_named_clusters(machine, ready, self.objects[request].ballot)
+                roster = machine.head.roster - BitMap(self.scope.destroyed[proposer] or ())
             signed = {REPLACED_INDEX: 1} if self.scope.has_replacement and not proposer else {}
             claim = BootClaim(boot.node_number, 0, boot.nonce, machine.head.number, 0)
             event = events.ProposeRecord(
@@ -542,6 +590,14 @@ class Search:
             proposal = machine.step(event)
             ready = structs.replace(proposal, tally=ready.tally)
         return self._intern(machine), self._intern(ready.request), ready
+
+    def _plan_named_clusters(self, machine, ready, ballot):
+        """Return clusters whose new names or models differ from those of every other ballot."""
+        entries = machine.head.record.clusters
+        if ready.starts_generation:
+            names = (f"{ballot}-{entry.head.cluster_id}" for entry in entries)
+            return tuple(ClusterEntry(Version(name), 3, answered_count=3) for name in names)
+        return tuple(add_version(e, ready.next_number, repr(ballot).encode()) for e in entries)
 
     def _is_confirmed_voter_displaced(self, state, subset, ready):
         """A bare majority with that voter could then neither decide nor abandon the record."""
@@ -581,12 +637,9 @@ class Search:
             for index in range(len(state.voters)):
                 successor = deliver_event(successor, index, marker)
         if epoch := ready.decided:
-            for other in (self.objects[event_id] for event_id in state.decided):
-                if (
-                    other.record.parent_hash == epoch.record.parent_hash
-                    and other.hash != epoch.hash
-                ):
-                    raise ViolationError(f"{label}, and decides a second epoch {epoch.number}")
+            others = map(self.objects.__getitem__, state.decided)
+            if conflict := find_conflict(epoch, others, self.scope.has_old_disks):
+                raise ViolationError(f"{label}, and {conflict}")
             decided = state.decided | {self._intern(epoch)}
             successor = successor._replace(decided=decided)
         if ready.abandoned:

@@ -4,11 +4,12 @@ The tests of the two searches require a violation from each. journal/restart-rul
 of the rejected designs for planned restarts.
 """
 
+from contextlib import contextmanager
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from meshfl.consensus import forks, promises, proposer
+from meshfl.consensus import acceptor, forks, promises, proposer
 from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import Tally, VoterStatus
 from meshfl.consensus.replica import ReplicaCore
@@ -122,6 +123,31 @@ def count_unnamed_in_full():
 def count_backups_in_full():
     """The same as a backup that does not say that it is one."""
     return patch.object(Tally, "has_supermajority", lambda t: 4 * t.voter_count > 3 * t.roster_size)
+
+
+@contextmanager
+def recover_versions_with_survivors():
+    """The survivor quorum is one more quorum of Paxos."""
+    with (
+        patch.object(Proposer, "_may_recover", lambda *_: True),
+        patch.object(Proposer, "_may_survivors_decide", lambda *_: True),
+    ):
+        yield
+
+
+def abandon_generation_start():
+    count_votes = Proposer._count_votes
+
+    def count_votes_and_abandon(proposer, votes):
+        proposer._has_usual_quorum = True
+        return count_votes(proposer, votes)
+
+    return patch.object(Proposer, "_count_votes", count_votes_and_abandon)
+
+
+def forget_generation_start():
+    """An acceptor that learns the skipped record forgets the generation that it has accepted."""
+    return patch.object(acceptor, "supersedes_epoch", lambda *_: False)
 
 
 def resolve_without_joint_majority():

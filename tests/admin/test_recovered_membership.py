@@ -5,9 +5,10 @@ from unittest.mock import Mock
 import pytest
 from pyroaring import BitMap
 
-from meshfl.admin.recovery import _restrict_member_table, build_first_epoch
+from meshfl.admin.recovery import build_first_epoch
 from meshfl.clustering.assignment import assign_cluster
 from meshfl.clustering.partition import decode_partition, plan_partition
+from meshfl.membership.generation_plan import restrict_member_table
 from meshfl.membership.member_entries import Attendance, plan_members
 from meshfl.membership.membership import Membership
 from meshfl.protocol.policy import Policy
@@ -23,7 +24,7 @@ def test_a_frozen_cluster_keeps_a_drifted_member(is_lost):
     assert is_outlier
     frozen_index = cluster_ids.index(frozen_id)
     roster = BitMap(range(int(is_lost), 200))
-    table = _restrict_member_table(bytes([frozen_index, 1 - frozen_index] * 100), roster)
+    table = restrict_member_table(bytes([frozen_index, 1 - frozen_index] * 100), roster)
     entries = tuple(
         ClusterEntry(Version(cluster_id), table.count(index), answered_count=table.count(index))
         for index, cluster_id in enumerate(cluster_ids)

@@ -7,6 +7,7 @@ from meshfl.admin.registry import Generation, SourceEpoch
 from meshfl.admin.survivors import Survivor, find_saved_model, limit_models, open_state_stores
 from meshfl.archive import layout
 from meshfl.errors import InputError
+from meshfl.membership.generation_plan import format_generation_prefix
 from meshfl.protocol.policy import LinkedDirective, Policy, Rollback, Withdrawal
 from meshfl.protocol.records import Version, get_cluster_number
 
@@ -16,7 +17,7 @@ Source = tuple[int, bytes]
 
 def format_cluster_prefix(generation: Generation) -> str:
     region_key = generation.fleet_id.partition(":")[2]
-    return f"{region_key and region_key + '-'}g{generation.fleet_id[:8]}-"
+    return format_generation_prefix(region_key and region_key + "-", generation.fleet_id)
 
 
 def select_source(

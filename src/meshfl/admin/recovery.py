@@ -24,7 +24,7 @@ from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
-from pyroaring import AbstractBitMap, BitMap
+from pyroaring import BitMap
 
 from meshfl.admin.fork_repair import (
     discard_forked_chain,
@@ -42,7 +42,13 @@ from meshfl.admin.generations import (
 from meshfl.admin.life_cycle import list_nodes_with_revoked_keys, revoke_missing_devices
 from meshfl.admin.recovered_models import format_cluster_prefix, list_taken_rollbacks, select_source
 from meshfl.admin.recovered_policy import list_rollback_versions, recover_policy
-from meshfl.admin.registry import Generation, OperatorState, SourceEpoch, open_operator_state
+from meshfl.admin.registry import (
+    Generation,
+    OperatorState,
+    Registry,
+    SourceEpoch,
+    open_operator_state,
+)
 from meshfl.admin.survivors import (
     Survivor,
     adopt_surviving_changes,
@@ -55,18 +61,14 @@ from meshfl.admin.survivors import (
 from meshfl.archive.replica_plan import ChainInputs, plan_chains
 from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.archive.wire.round_coverage import list_final_rounds
-from meshfl.clustering.partition import decode_partition, rename_clusters
-from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.errors import InputError
-from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED, UNKNOWN
-from meshfl.protocol.policy import Policy, Rollback
+from meshfl.membership.generation_plan import plan_generation
+from meshfl.protocol.policy import Policy, Rollback, find_first_epoch
 from meshfl.protocol.records import (
-    ClusterEntry,
     Epoch,
     Version,
     build_epoch,
     compute_hash,
-    decode_indexes,
 )
 from meshfl.protocol.regions import format_fleet_id
 
@@ -133,12 +135,9 @@ def recover_fleet(
         configs = read_configs(operator, set(names))
         revoked = BitMap(operator.registry.build_change_log().revoked_devices)
         source_fleet_id, newest_epoch = select_newest_epoch(survivors, generations, revoked)
-        highest_epoch = max(
-            generations[-1].first_epoch,
-            *(e.number for s in survivors for e in (s.epoch, *s.rivals)),
-        )
+        highest_epoch = max(e.number for s in survivors for e in (s.epoch, *s.rivals))
         heads = tuple(entry.head for entry in newest_epoch.record.clusters)
-        first_epoch = compute_first_epoch(highest_epoch, time.time())
+        first_epoch = choose_first_epoch(operator.registry, highest_epoch)
         directives = operator.registry.build_change_log().directives
         settings = operator.registry.nodes[0].config.settings
         find_model = partial(find_saved_model, survivors)
@@ -227,6 +226,13 @@ def rejoin_directories(
     return [survivor.node for survivor in survivors]
 
 
+def choose_first_epoch(registry: Registry, highest_known_epoch: int) -> int:
+    """Return a number above `highest_known_epoch`, and above all generations of `registry`."""
+    started = (generation.first_epoch for generation in registry.generations)
+    signed = find_first_epoch(registry.build_change_log().directives)
+    return compute_first_epoch(max(highest_known_epoch, signed, *started), time.time())
+
+
 def compute_first_epoch(highest_known_epoch: int, unix_seconds: float) -> int:
     """Return a number above all epochs of the known generations, whatever the clock says.
 
@@ -289,60 +295,33 @@ def build_first_epoch(
     voters: Mapping[str, list[int]],
 ) -> tuple[Epoch, list[bytes], list[RecoveredCluster]]:
     """Keep the assignment rule, and begin each cluster's new chain at its newest model."""
-    partition = rename_clusters(previous.partition, format_cluster_prefix(generation))
+    roster = BitMap(index for devices in voters.values() for index in devices)
+    planned = plan_generation(previous, roster, policy, format_cluster_prefix(generation))
     generations = operator.registry.generations
     directives = operator.registry.build_change_log().directives
     entries, models, clusters = [], [], []
-    cluster_ids = decode_partition(partition).cluster_ids
-    roster = BitMap(index for devices in voters.values() for index in devices)
-    provisional = BitMap().union(*(decode_indexes(e.provisional) for e in previous.record.clusters))
-    table = _restrict_member_table(previous.member_table, roster, provisional)
-    for cluster_index, cluster_id in enumerate(cluster_ids):
-        head = previous.record.clusters[cluster_index].head
+    for former, entry in zip(previous.record.clusters, planned.clusters, strict=True):
+        head, cluster_id = former.head, entry.head.cluster_id
         source_version, model_hash = None, b""
         if source := select_source(head, policy, survivors, generations, directives):
             source_version, model = source
             model_hash = compute_hash(model)
             models.append(model)
-        version = Version(cluster_id, model_hash=model_hash)
-        entries.append(ClusterEntry(version, table.count(cluster_index)))
+        entries.append(replace(entry, head=Version(cluster_id, model_hash=model_hash)))
         clusters.append(RecoveredCluster(cluster_id, head.cluster_id, source_version, head.version))
-    exceptions = (
-        c.cluster_id for c in clusters if c.previous_cluster_id in policy.freeze_exceptions
-    )
     withdrawals = list(policy.withdrawals)
     for cluster in clusters:
         withdrawals += list_taken_rollbacks(cluster.cluster_id, cluster.source_version, generations)
-    policy = replace(
-        policy, freeze_exceptions=tuple(exceptions), rollbacks=(), withdrawals=tuple(withdrawals)
-    )
     final_rounds = list_final_rounds(None, previous, entries)
     epoch = build_epoch(
         generation.first_epoch,
         roster,
-        partition,
+        planned.partition,
         tuple(entries),
-        policy=policy,
-        member_table=table,
+        policy=replace(planned.policy, rollbacks=(), withdrawals=tuple(withdrawals)),
+        member_table=planned.member_table,
         final_rounds=final_rounds,
         chains=plan_chains(previous, entries, final_rounds, {}, ChainInputs()),
         level=previous.record.level,
     )
     return epoch, models, clusters
-
-
-def _restrict_member_table(
-    table: bytes, roster: BitMap, provisional: AbstractBitMap = NO_DEVICES
-) -> bytes:
-    """Keep the known labels of `roster`. Any other device is counted once it asks to join.
-
-    So is a `provisional` member, which a label alone would bind to a locked cluster.
-    """
-
-    def restrict_label(index: int, label: int) -> int:
-        if label >= SELF_ASSIGNED or index in provisional:
-            return UNCOUNTED
-        return label % FORMER_MEMBER_OFFSET + (0 if index in roster else FORMER_MEMBER_OFFSET)
-
-    labels = table.ljust(roster.max() + 1, bytes([UNKNOWN]))
-    return bytes(map(restrict_label, range(len(labels)), labels))

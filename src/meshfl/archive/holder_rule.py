@@ -48,7 +48,7 @@ def judge_by_epoch(candidate: Candidate, epoch: Epoch) -> Outcome:
     if chain is not None and chain.final_hash == version.record_hash:
         return Outcome.COMMITTED
     # A final round proves no rejection: `meshfl recover` may have lacked the last epochs.
-    is_successor = epoch.record.parent_hash == candidate.base_hash
+    is_successor = epoch.record.parent_hash == candidate.base_hash and not epoch.starts_generation
     return Outcome.REJECTED if is_successor else Outcome.UNDECIDED
 
 

@@ -4,11 +4,13 @@ import math
 from collections import defaultdict
 from itertools import pairwise
 
-from pyroaring import BitMap
+from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
 from meshfl.checker.evidence import Evidence, expand_ranges
 from meshfl.checker.verdict import Findings
 from meshfl.protocol.history import Commit, Decide, Entry, Propose
+
+NO_DEVICES = FrozenBitMap()
 
 
 class EpochLog:
@@ -70,11 +72,29 @@ class EpochLog:
             self._entries[previous, self.hashes[previous]],
             self._evidence.proposals.get_entry(record),
         )
-        if previous > number - 1 - record.gap_length:
+        if record.starts_generation:
+            self._check_generation(record, *entries)
+        elif previous > number - 1 - record.gap_length:
             message = f"the committed epoch {number} skips the committed epoch {previous}"
             self._findings.add_violation("P4", "skipped_epoch", message, *entries)
         elif (previous, record.parent_hash) not in self._entries:
             message = f"epoch {number} does not extend the committed epoch {previous}"
+            self._findings.add_violation("P3", "broken_epoch_link", message, *entries)
+
+    def _check_generation(self, record: Propose, *entries: Entry) -> None:
+        """It may skip committed epochs, and so must continue none of their clusters."""
+        earlier = (other for other in self.records.values() if other.epoch < record.epoch)
+        used_ids = {head.cluster_id for other in earlier for head in other.heads}
+        for head in record.heads:
+            if head.round or head.cluster_id in used_ids:
+                message = f"epoch {record.epoch} starts a generation, but keeps {head.cluster_id}"
+                self._findings.add_violation("P2", "reused_cluster_id", message, *entries)
+        parent_number = record.epoch - 1 - record.gap_length
+        if (
+            parent_number in self.hashes
+            and (parent_number, record.parent_hash) not in self._entries
+        ):
+            message = f"epoch {record.epoch} does not extend the committed epoch {parent_number}"
             self._findings.add_violation("P3", "broken_epoch_link", message, *entries)
 
     def _check_decisions(self, number: int, epoch_hash: str, entry: Entry) -> None:
@@ -96,6 +116,12 @@ class EpochLog:
         record = self._proposals.get(decide.epoch_hash)
         parent = self._proposals.get(record.parent_hash) if record else None
         roster = expand_ranges(parent.roster if parent else decide.previous_roster)
+        if record and record.starts_generation:
+            # It may also be decided after an epoch that it skips.
+            first_number = record.epoch - 1 - record.gap_length
+            heads = (self.records[n] for n in self.records if first_number <= n < record.epoch)
+            if any(head.roster == decide.previous_roster for head in heads):
+                roster = expand_ranges(decide.previous_roster)
         confirmed, vouched, unconfirmed, empty = (
             self._evidence.voters[decide.epoch_hash, decide.ballot, status] & roster
             for status in ("confirmed", "vouched", "unconfirmed", "empty")
@@ -104,10 +130,13 @@ class EpochLog:
         installed = expand_ranges(decide.installed if decide.epoch == 1 else ()) & roster
         unnamed = self._evidence.unnamed_voters[decide.epoch_hash, decide.ballot] & confirmed
         margin = count_halved_voters(self._evidence, unnamed, len(roster), unnamed)
-        if is_quorum(len(roster), confirmed, unconfirmed, empty, installed, margin):
+        may_resume = record is None or record.starts_generation
+        survivors = expand_ranges(decide.survivors if may_resume else ()) & roster
+        others = unconfirmed, empty, installed, margin, survivors
+        if is_quorum(len(roster), confirmed, *others):
             return
         unrecorded = self._evidence.find_unrecorded_devices(roster, decide.epoch)
-        if is_quorum(len(roster), confirmed | unrecorded, unconfirmed, empty, installed, margin):
+        if is_quorum(len(roster), confirmed | unrecorded, *others):
             self._findings.unverified_counts["quorums"] += 1
             return
         message = (
@@ -166,10 +195,14 @@ def is_quorum(
     empty: BitMap,
     installed: BitMap,
     halved_count: int = 0,
+    survivors: AbstractBitMap = NO_DEVICES,
 ) -> bool:
     """Apply the quorum rule. It is restated here so that the checker shares no protocol logic."""
     full_voters = confirmed | unconfirmed
     if len(full_voters & installed) > max(roster_size / 2, len(installed) * 3 / 4):
+        return True
+    full_count, empty_count = len(survivors & full_voters), len(survivors & empty - full_voters)
+    if full_count > roster_size / 2 and full_count + empty_count / 2 > len(survivors) * 3 / 4:
         return True
     weight = len(full_voters) + len(empty - full_voters) / 2
     return len(confirmed) - halved_count / 2 > roster_size / 2 or weight > roster_size * 3 / 4

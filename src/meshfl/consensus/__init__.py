@@ -15,5 +15,6 @@ quorum          vote sets and the quorum rule
 freshness       routes the markers that prove a record to be newer than a boot
 seals           let a node keep its votes across a planned restart
 roster          who votes in the next epoch
+generations     lets the survivors of a disaster decide without the revoked voters
 forks           detects two chains, and decides which one continues
 """

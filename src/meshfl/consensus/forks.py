@@ -36,6 +36,10 @@ def is_conflicting(first: Epoch, second: Epoch) -> bool:
     record = newer.record
     if older.number < 0:
         return False
+    if (number := record.lineage.find_generation_parent(older.number)) is not None:
+        # `older` is superseded without a conflict if it descends from the generation's parent.
+        branch_id = record.lineage.find_branch_id(number)
+        return branch_id is None or older.record.lineage.excludes_record(number, branch_id)
     if older.number >= newer.number - 1:
         return older.hash not in (newer.hash, record.parent_hash)
     return record.last_gap[0] < older.number < record.last_gap[1] or (

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from meshfl.consensus.generations import find_generation_error, supersedes_epoch
 from meshfl.consensus.majority import lacks_majority
 from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.records import ClusterEntry, Epoch
@@ -11,6 +12,8 @@ from meshfl.protocol.records import ClusterEntry, Epoch
 def find_successor_error(head: Epoch, epoch: Epoch) -> str | None:
     """Return why `epoch` cannot follow `head`, if so. The devices of a process share the result."""
     record = epoch.record
+    if supersedes_epoch(epoch, head):
+        return None
     if record.parent_hash != head.hash or epoch.number <= head.number:
         return f"it does not extend epoch {head.number}"
     if record.level < head.record.level:
@@ -19,6 +22,8 @@ def find_successor_error(head: Epoch, epoch: Epoch) -> str | None:
         return "its roster is empty"
     if len(epoch.cluster_indexes) != len(record.clusters):
         return "it lists a cluster twice"
+    if epoch.starts_generation:
+        return find_generation_error(head, epoch)
     previous_entries = {entry.head.cluster_id: entry for entry in head.record.clusters}
     for entry in record.clusters:
         cluster_id = entry.head.cluster_id

@@ -17,7 +17,7 @@ def describe_collect(epoch: Epoch, voters: AbstractBitMap) -> Collect:
     return Collect(epoch.hex_hash, encode_indexes(voters))
 
 
-def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) -> Propose:
+def describe_proposal(epoch: Epoch, settings: FleetSettings) -> Propose:
     record, policy = epoch.record, epoch.record.policy
     pending_ids = {item.cluster_id for item in policy.rollbacks if item.state == "pending"}
     frozen = (entry for entry in record.clusters if get_lock(entry, policy) is Lock.FROZEN)
@@ -49,7 +49,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
         _list_ranges(epoch.roster),
         record.partition_hash.hex(),
         heads,
-        epoch.number - previous.number - 1,
+        epoch.number - record.last_gap[0] - 1 if record.last_gap[1] == epoch.number else 0,
         tuple(sorted(frozen_ids)),
         settings.round_interval_seconds,
         encode_indexes(select_labeled(epoch.member_table, UNKNOWN)),
@@ -57,6 +57,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
         policy.min_version,
         encode_indexes(self_assigned - BitMap(epoch.joiner_labels)),
         epoch.is_bootstrapping,
+        epoch.starts_generation,
     )
 
 
@@ -71,10 +72,15 @@ def describe_saves(epoch: Epoch) -> list[Save]:
 
 
 def describe_decision(
-    epoch: Epoch, previous: Epoch, ballot: Ballot, installed: AbstractBitMap
+    epoch: Epoch,
+    previous: Epoch,
+    ballot: Ballot,
+    installed: AbstractBitMap,
+    survivors: AbstractBitMap,
 ) -> Decide:
+    roster = _list_ranges(previous.roster)
     return Decide(
-        epoch.number, epoch.hex_hash, _list_ranges(previous.roster), ballot, _list_ranges(installed)
+        epoch.number, epoch.hex_hash, roster, ballot, *map(_list_ranges, (installed, survivors))
     )
 
 

@@ -153,6 +153,8 @@ class Propose(BaseEvent, frozen=True, tag="propose"):
     self_assigned: bytes = b""
     # The counts are estimates, and those devices train. Otherwise they are learners.
     is_bootstrapping: bool = False
+    # The gap may hide committed epochs of the former generation.
+    starts_generation: bool = False
 
 
 class Decide(BaseEvent, frozen=True, tag="decide"):
@@ -164,6 +166,8 @@ class Decide(BaseEvent, frozen=True, tag="decide"):
     ballot: tuple[int, int] = (0, 0)
     # For epoch 1, the devices of `meshfl fleet start`.
     installed: tuple[tuple[int, int], ...] = ()
+    # For the start of a generation, the devices of `previous_roster` that are not revoked.
+    survivors: tuple[tuple[int, int], ...] = ()
 
 
 class Commit(BaseEvent, frozen=True, tag="commit"):

@@ -7,6 +7,9 @@ newer one exactly if the newer one lists the same segment at that record's numbe
 Proposers can change often, so their list may be truncated. A second list starts a segment only at a
 gap in the epoch numbers, which is rare. A quorum that needs old disks or unconfirmed copies creates
 a gap or a first record, so that list reveals their forks too.
+
+A third list has the gaps that start a generation. Such a gap may hide further records of the former
+generation, which it supersedes; see meshfl.consensus.generations.
 """
 
 import hashlib
@@ -35,6 +38,8 @@ class Lineage(Struct, frozen=True, array_like=True):
     # The newest record that resolved a fork, and its voters; see meshfl.consensus.forks.
     resolution_number: int = 0
     resolution_voter_count: int = 0
+    # The numbers of the two records around each start of a generation.
+    generation_gaps: tuple[tuple[int, int], ...] = ()
 
     def get_branch_id(self) -> int:
         """Return the identifiers of the record's own two segments, as one integer."""
@@ -44,10 +49,22 @@ class Lineage(Struct, frozen=True, array_like=True):
 
     def excludes_record(self, number: int, branch_id: int) -> bool:
         """Return whether a record that is not newer than this one is provably on another chain."""
+        if self.find_generation_parent(number) is not None:
+            return False
         proposer_id, gap_id = divmod(branch_id, 1 << _ID_BITS)
         return _has_other_segment(self.proposer_segments, number, proposer_id) or (
             _has_other_segment(self.gap_segments, number, gap_id)
         )
+
+    def find_generation_parent(self, number: int) -> int | None:
+        """Return the last ancestor below `number`, if the start of a generation has skipped it."""
+        return next((low for low, high in self.generation_gaps if low < number < high), None)
+
+    def find_branch_id(self, number: int) -> int | None:
+        """Return that of the ancestor `number`, or None if a list does not reach back to it."""
+        proposer_id = _find_segment_id(self.proposer_segments, number)
+        gap_id = _find_segment_id(self.gap_segments, number)
+        return None if proposer_id is None or gap_id is None else proposer_id << _ID_BITS | gap_id
 
     def start_segment(
         self, parent_number: int, parent_hash: bytes, number: int, nonce: int, voter_count: int
@@ -63,6 +80,7 @@ class Lineage(Struct, frozen=True, array_like=True):
             gap_segments,
             number if voter_count else self.resolution_number,
             voter_count or self.resolution_voter_count,
+            self.generation_gaps,
         )
 
     def find_common_number(self, other: "Lineage") -> int:

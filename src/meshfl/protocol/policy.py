@@ -69,6 +69,13 @@ class StartFleet(Struct, frozen=True, tag="start"):
     installed: bytes
 
 
+class StartGeneration(Struct, frozen=True, tag="generation"):
+    """Lets the voters that are not revoked start a generation; see meshfl.consensus.generations."""
+
+    # It has no effect on a chain that has reached this number.
+    first_epoch: int
+
+
 class ResolveConflict(Struct, frozen=True, tag="resolve"):
     """The first change of a term. Its chain replaces the one that the policy has followed."""
 
@@ -84,7 +91,14 @@ class UnknownDirective(Struct, frozen=True, tag="unknown"):
 
 
 Directive = (
-    StartFleet | SetSettings | SetFrozen | Rollback | ResolveConflict | Activate | UnknownDirective
+    StartFleet
+    | StartGeneration
+    | SetSettings
+    | SetFrozen
+    | Rollback
+    | ResolveConflict
+    | Activate
+    | UnknownDirective
 )
 
 
@@ -250,6 +264,12 @@ class Policy(Struct, frozen=True, array_like=True):
 
 
 DEFAULT_POLICY = Policy()
+
+
+def find_first_epoch(directives: Mapping[int, LinkedDirective]) -> int:
+    """Return the highest `first_epoch` of a StartGeneration, or 0."""
+    signed = (linked.directive for linked in directives.values())
+    return max((item.first_epoch for item in signed if type(item) is StartGeneration), default=0)
 
 
 def restarts_training(settings: FleetSettings, values: Mapping[str, object]) -> bool:

@@ -2,13 +2,14 @@
 
 Until the lookup has ended, the cluster gets no version: its members would have trained from an
 older model or the initial parameters, and no validation could compare the result with the head.
+At the start of a generation, the lookup covers the cluster's former chain.
 """
 
 from collections.abc import Callable, Sequence
 from functools import partial
 
 from meshfl.archive.version_lookup import VersionLookup
-from meshfl.archive.wire.messages import ArchivedVersion, VersionQuery
+from meshfl.archive.wire.messages import MAX_VERSION, ArchivedVersion, VersionQuery
 from meshfl.protocol.records import Epoch, Version
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.sums import count_required_updates
@@ -35,7 +36,8 @@ class HeadRecovery:
             base_round = totals[index].base_round if index in totals else 0
             if head.model_hash in self._models.models:
                 continue
-            if base_round >= head.round:
+            source_id = epoch.find_source_id(head.cluster_id)
+            if base_round >= head.round and source_id == head.cluster_id:
                 total = totals.get(index)
                 required_count = (
                     count_required_updates(epoch.record.clusters[index], total) if total else 0
@@ -53,7 +55,9 @@ class HeadRecovery:
                 # The chain continues from the newest version that any connected node holds.
                 self._models.add_model(versions[0].model)
                 forced_hashes[index] = versions[0].version.model_hash
-            query = VersionQuery(0, head.cluster_id, 0, head.version, 1, includes_model=True)
+            query = VersionQuery(
+                0, source_id, 0, head.version or MAX_VERSION, 1, includes_model=True
+            )
             on_found = partial(self._handle_versions, head, on_result)
             self._lookup.find_versions(query, epoch, on_found)
         return forced_hashes

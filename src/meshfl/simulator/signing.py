@@ -1,6 +1,7 @@
 """The operator's chain of signed changes, with the sizes that a fleet of one-device nodes has."""
 
 import math
+from collections.abc import Collection
 from random import Random
 
 from msgspec import msgpack
@@ -83,10 +84,12 @@ class ChangeSigner:
             self.sign_change(
                 build_enrollment_batch(0, specs, get_contact, msgpack.encode(by_number))
             )
-        nodes = {get_contact(index).number for index in retired}
-        serial = FIRST_SERIAL + indexes[-1]
-        self.sign_change(build_revocation_set(0, retired, get_contact, nodes, serial))
+        self.sign_revocation(retired, FIRST_SERIAL + indexes[-1])
         return directories
+
+    def sign_revocation(self, indexes: Collection[int], serial: int = FIRST_SERIAL) -> None:
+        nodes = {self._get_contact(index).number for index in indexes}
+        self.sign_change(build_revocation_set(0, indexes, self._get_contact, nodes, serial))
 
     def _get_contact(self, index: int) -> NodeContact:
         """The address ends in the 24 bits of an EUI-64 that differ among one vendor's radios."""

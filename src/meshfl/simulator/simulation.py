@@ -21,7 +21,7 @@ from meshfl.host.host import Host
 from meshfl.inspection.wire.messages import Query, QueryResult
 from meshfl.node.changes import CertificateRevocation, PolicyChange, format_node_name
 from meshfl.protocol.history import Entry
-from meshfl.protocol.policy import Directive
+from meshfl.protocol.policy import Directive, StartGeneration
 from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
@@ -226,13 +226,24 @@ class Simulation:
             operator.signer.sign_change(change)
         self._send_event(self.time, node, SwitchIncarnation(is_copy))
         self._network.update_node(StartNode(node), self.time)
-        self._send_event(self.time, node, PostChanges(operator.signer.signed_changes.copy()))
+        self.post_changes(node)
 
     def issue_directive(self, node: int, directive: Directive) -> None:
         """Sign `directive`, and post all changes so far to `node`, which ignores them if down."""
+        self.operators[self.plan.node_regions[node]].signer.sign_change(PolicyChange(0, directive))
+        self.post_changes(node)
+
+    def post_changes(self, node: int) -> None:
         signer = self.operators[self.plan.node_regions[node]].signer
-        signer.sign_change(PolicyChange(0, directive))
         self._send_event(self.time, node, PostChanges(signer.signed_changes.copy()))
+
+    def declare_destroyed(self, node: int, indexes: Sequence[int], first_epoch: int) -> None:
+        """Post to `node` what `meshfl recover --destroyed` signs."""
+        operator = self.operators[self.plan.node_regions[node]]
+        operator.signer.sign_revocation(indexes)
+        operator.device_count -= len(BitMap(indexes) - operator.revoked_devices)
+        operator.revoked_devices.update(indexes)
+        self.issue_directive(node, StartGeneration(first_epoch))
 
     def _get_processes(self) -> dict[int, SimulatedProcess]:
         if not isinstance(self._shard, Shard):

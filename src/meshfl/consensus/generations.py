@@ -1,0 +1,40 @@
+"""Lets the survivors of a disaster decide without the voters that the operator has revoked.
+
+The *survivor quorum* decides only the first record of a generation. That record has no version,
+renames all clusters, and is numbered above all epochs that the former generation can reach. So
+whatever the absent devices have decided, no version name gets two models, and no served version
+falls. For example, 30 of 100 voters are destroyed in a blackout, and the others restart. They lack
+the usual 76 votes. After a StartGeneration, 53 of them suffice: over half of the roster, and over
+three quarters of the 70 survivors.
+
+    a phase 1 finds                       with a usual quorum   with only the survivor quorum
+    no accepted record                    starts a generation   starts a generation
+    the first record of a generation      recovers it           recovers it
+    another record                        recovers it           skips it, and starts a generation
+
+A usual quorum may share just one voter with the survivors, whose old disk may hide a decision. So
+they cannot recover a record with versions. The skipped record may have been decided, so:
+
+- The generation *supersedes* it. A device that has committed it adopts the generation as a later
+  epoch, and keeps its versions. A holder keeps its candidates for it.
+- The generation's first record is a valid successor of it too, and stays accepted when an acceptor
+  learns it. So the former generation cannot continue behind it.
+- That first record is never abandoned, which would claim that nothing was decided before it.
+"""
+
+from meshfl.consensus.forks import is_conflicting
+from meshfl.protocol.records import Epoch
+
+
+def supersedes_epoch(first: Epoch, epoch: Epoch) -> bool:
+    """Return whether `first` starts a generation, and has skipped the committed `epoch`."""
+    is_skipped = first.starts_generation and first.record.last_gap[0] < epoch.number < first.number
+    return is_skipped and not is_conflicting(epoch, first)
+
+
+def find_generation_error(head: Epoch, first: Epoch) -> str | None:
+    """Return why `first`, which starts a generation, cannot follow `head`, if so."""
+    for version in (entry.head for entry in first.record.clusters):
+        if version.round or version.cluster_id in head.cluster_indexes:
+            return f"it starts a generation, but continues cluster {version.cluster_id}"
+    return None

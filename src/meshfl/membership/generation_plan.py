@@ -1,0 +1,66 @@
+"""Plans the first record of a generation, for a proposer and for `meshfl recover` on the disks.
+
+The record keeps the assignment rule and the clusters of its roster, and continues no chain. For
+example, "c1" at round 40 becomes "g6417d5ff-1" at round 0, which names the model of round 40.
+"""
+
+from msgspec.structs import replace
+from pyroaring import AbstractBitMap, BitMap
+
+from meshfl.clustering.partition import decode_partition, rename_clusters
+from meshfl.consensus.events import ProposeRecord
+from meshfl.consensus.quorum import NO_DEVICES
+from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED, UNKNOWN
+from meshfl.protocol.policy import Policy
+from meshfl.protocol.records import ClusterEntry, Epoch, Version, decode_indexes
+
+
+def format_generation_prefix(region_prefix: str, random_hex: str) -> str:
+    return f"{region_prefix}g{random_hex[:8]}-"
+
+
+def plan_generation(
+    previous: Epoch, roster: AbstractBitMap, policy: Policy, prefix: str
+) -> ProposeRecord:
+    """`policy` names the clusters as `previous` does. Only its pending rollbacks are kept."""
+    partition = rename_clusters(previous.partition, prefix)
+    cluster_ids, entries = decode_partition(partition).cluster_ids, previous.record.clusters
+    new_ids = dict(zip(previous.cluster_indexes, cluster_ids, strict=True))
+    provisional = BitMap().union(*(decode_indexes(entry.provisional) for entry in entries))
+    table = restrict_member_table(previous.member_table, roster, provisional)
+    clusters = tuple(
+        ClusterEntry(_build_origin(cluster_ids[index], entry.head), table.count(index))
+        for index, entry in enumerate(entries)
+    )
+    policy = replace(
+        policy,
+        freeze_exceptions=tuple(new_ids[key] for key in new_ids if key in policy.freeze_exceptions),
+        rollbacks=tuple(
+            replace(item, cluster_id=new_ids[item.cluster_id])
+            for item in policy.rollbacks
+            if item.state == "pending" and item.cluster_id in new_ids
+        ),
+    )
+    return ProposeRecord(roster, partition, clusters, policy, member_table=table)
+
+
+def _build_origin(cluster_id: str, head: Version) -> Version:
+    parent_hash = head.record_hash if head.round else head.parent_hash
+    return Version(cluster_id, model_hash=head.model_hash, parent_hash=parent_hash)
+
+
+def restrict_member_table(
+    table: bytes, roster: AbstractBitMap, provisional: AbstractBitMap = NO_DEVICES
+) -> bytes:
+    """Keep the known labels of `roster`. Any other device is counted once it asks to join.
+
+    So is a `provisional` member, which a label alone would bind to a locked cluster.
+    """
+
+    def restrict_label(index: int, label: int) -> int:
+        if label >= SELF_ASSIGNED or index in provisional:
+            return UNCOUNTED
+        return label % FORMER_MEMBER_OFFSET + (0 if index in roster else FORMER_MEMBER_OFFSET)
+
+    labels = table.ljust(roster.max() + 1, bytes([UNKNOWN]))
+    return bytes(map(restrict_label, range(len(labels)), labels))
