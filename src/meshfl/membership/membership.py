@@ -147,6 +147,8 @@ class Membership:
             self._is_rule_applied &= cluster_id == self.own_cluster_id and not is_new_partition
         elif label == UNKNOWN and (counted_id := self.get_counted_cluster(epoch)):
             cluster_id = counted_id
+        elif label == SELF_ASSIGNED and (assigned_id := self._get_self_assigned_cluster(epoch)):
+            cluster_id = assigned_id
         else:
             self.is_counted = label == SELF_ASSIGNED and self.is_signature_known
             cluster_id = self._select_cluster(epoch, None)
@@ -156,6 +158,12 @@ class Membership:
         is_waiting = self.choose_target(epoch) or label == UNKNOWN or self._awaits_promotion(epoch)
         self.is_settled = self.is_signature_known and self._is_rule_applied and not is_waiting
         return previous_id != cluster_id
+
+    def _get_self_assigned_cluster(self, epoch: Epoch) -> str | None:
+        """Return the rule's earlier result, if it holds for the bootstrapping `epoch` too."""
+        is_valid = epoch.is_bootstrapping and self._is_rule_applied and not self.is_outlier
+        is_counted = self.own_cluster_id == self.get_counted_cluster(epoch)
+        return self.own_cluster_id if is_valid and is_counted else None
 
     def _is_provisional(self, head: Epoch) -> bool:
         index = head.cluster_indexes.get(self.cluster_id or "")
