@@ -171,21 +171,16 @@ def plan_placement(
 
 def build_graph(links: Integers, device_count: int) -> Graph:
     """Return the symmetric adjacency matrix, without loops or duplicate links."""
-    from scipy.sparse import csr_array
+    from scipy.sparse import coo_array, csr_array
 
-    # The bytes of a key are a target and its source. Sorting the keys in place takes half
-    # the time of SciPy's conversion from coordinates.
-    pairs = np.empty((2, len(links), 2), "<i4")
-    pairs[0], pairs[1, :, 0], pairs[1, :, 1] = links, links[:, 1], links[:, 0]
-    keys, (targets, sources) = pairs.view("<i8").ravel(), pairs.reshape(-1, 2).T
-    keys.sort()
-    is_kept = targets != sources
-    is_kept[1:] &= keys[1:] != keys[:-1]
-    offsets = keys.searchsorted(np.arange(device_count + 1, dtype=np.int64) << 32)
-    offsets -= np.flatnonzero(~is_kept).searchsorted(offsets)
+    if (is_loop := links[:, 0] == links[:, 1]).any():
+        links = links[~is_loop]
+    sources, targets = (np.concatenate(ends, dtype=np.int32) for ends in (links.T, links.T[::-1]))
+    shape = device_count, device_count
+    # The conversion sorts each row, and joins duplicates.
+    graph = coo_array((np.ones(len(sources), np.bool_), (sources, targets)), shape=shape).tocsr()
     # SciPy's searches copy weights of any other type, but never read these.
-    arrays = np.broadcast_to(1.0, offsets[-1]), targets[is_kept], offsets.astype(np.int32)
-    return csr_array(arrays, shape=(device_count, device_count))
+    return csr_array((np.broadcast_to(1.0, graph.nnz), graph.indices, graph.indptr), shape=shape)
 
 
 def measure_hops(graph: Graph, source: int) -> Integers:
