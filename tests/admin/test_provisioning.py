@@ -43,14 +43,18 @@ def test_init_writes_node_directories_without_operator_secrets(fleet_path, tmp_p
     assert all(Path(entry.config).exists() for entry in read_node_list(tmp_path / "moved"))
 
 
-def test_forked_workers_write_the_same_specs(fleet_path, tmp_path, monkeypatch):
+@pytest.mark.parametrize("options", [[], ["--region-size", 8]])
+def test_forked_workers_write_the_same_specs(fleet_path, tmp_path, monkeypatch, options):
     def provision_nodes(state):
-        run_command("init", fleet_path, "--state", state, "--nodes", 7)
-        return [(state / f"node-{node}/devices.msgpack").read_bytes() for node in range(7)]
+        run_command("init", fleet_path, "--state", state, "--nodes", 7, *options)
+        entries = read_node_list(state)
+        paths = [Path(entry.config).with_name("devices.msgpack") for entry in entries]
+        names = sorted(str(path.relative_to(state)) for path in state.rglob("*"))
+        return [entry.region for entry in entries], [path.read_bytes() for path in paths], names
 
     expected = provision_nodes(tmp_path / "serial")
-    monkeypatch.setattr("meshfl.admin.provisioning.MIN_DEVICES_PER_WORKER", 1)
-    monkeypatch.setattr("meshfl.admin.provisioning.cpu_count", lambda: 3)
+    monkeypatch.setattr("meshfl.admin.worker_processes.MIN_DEVICES_PER_WORKER", 1)
+    monkeypatch.setattr("meshfl.admin.worker_processes.cpu_count", lambda: 3)
     assert provision_nodes(tmp_path / "forked") == expected
 
 

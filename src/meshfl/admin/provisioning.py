@@ -2,20 +2,17 @@
 
 import os
 import shutil
-import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
-from itertools import chain, repeat
 from pathlib import Path
 from typing import Protocol
 
-from joblib import cpu_count
 from msgspec import Raw, json, msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.authority import Authority, create_authority, encode_private_key
-from meshfl.admin.node_directories import write_node_directories
+from meshfl.admin.node_directories import NODES_PER_TASK, write_node_directories
 from meshfl.admin.placement import Integers, Placement
 from meshfl.admin.region_division import MeshDivision, SurveyedTopology, divide_mesh
 from meshfl.admin.region_placement import NodeListener, PlacedRegion, place_regions
@@ -29,6 +26,7 @@ from meshfl.admin.registry import (
 from meshfl.admin.settings import CHANGED_SETTINGS_FILE, RUN_FILE
 from meshfl.admin.sites import Site, plan_sites
 from meshfl.admin.tokens import ensure_token
+from meshfl.admin.worker_processes import map_in_workers
 from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.changes import format_node_name
@@ -36,7 +34,6 @@ from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, Trans
 from meshfl.protocol.records import build_epoch
 from meshfl.protocol.regions import format_fleet_id
 from meshfl.protocol.settings import FleetSettings
-from meshfl.readings.forked_workers import map_in_forks
 from meshfl.storage.data_directory import Identity, format_directory
 from meshfl.storage.files import (
     PRIVATE_DIRECTORY_MODE,
@@ -47,8 +44,6 @@ from meshfl.storage.files import (
     write_file,
 )
 
-# Encoding this many specs takes about ten times as long as a fork.
-MIN_DEVICES_PER_WORKER = 50_000
 # In a state directory, from before its first file until after nodes.json.
 INCOMPLETE_MARKER_FILE = "provisioning-incomplete"
 
@@ -109,7 +104,15 @@ def provision_fleet(
         )
         contacts = [(format_node_name(n), str(site.mesh_address)) for n, site in enumerate(sites)]
         entries: list[NodeEntry] = []
-        for placed, rows in zip(regions, first_rows or repeat(None), strict=False):
+        # A region with more nodes starts its own workers.
+        is_forked = all(len(placed.nodes) <= NODES_PER_TASK for placed in regions)
+
+        def report_nodes(written_count: int, node_count: int) -> None:
+            if not is_forked:
+                report_progress(len(entries) + written_count, len(sites))
+
+        def write_region(number: int) -> list[NodeEntry]:
+            placed, rows = regions[number], first_rows[number] if first_rows else None
             name = placed.region.name
             registry = Registry(
                 device_ids=list(placed.placement.device_ids),
@@ -125,10 +128,16 @@ def provision_fleet(
                 state,
                 _register_nodes(state, placed, sites, contacts, create_region_config, ratings_kw),
                 len(placed.nodes),
-                lambda count, _: report_progress(len(entries) + count, len(sites)),
+                report_nodes,
             )
             write_file(state.registry_path, msgpack.encode(registry), PRIVATE_FILE_MODE)
-            entries.extend(state.entries)
+            return state.entries
+
+        device_count = len(fleet.device_ids) if is_forked else 0
+        with map_in_workers(write_region, len(regions), device_count) as results:
+            for region_entries in results:
+                entries += region_entries
+                report_progress(len(entries), len(sites))
         sync_directory(state_directory / files.OPERATOR_DIRECTORY)
         entries.sort(key=lambda entry: files.parse_node_number(entry.name))
         files.write_node_list(state_directory, entries)
@@ -220,21 +229,13 @@ def _create_operator_directory(
 
 def _encode_nodes(placement: Placement, nodes: list[int]) -> list[tuple[bytes, list[int]]]:
     """Return the encoded specs and the peer nodes of each of `nodes`."""
-    node_count, device_count = len(nodes), len(placement.device_ids)
-    worker_count = min(cpu_count(), node_count, device_count // MIN_DEVICES_PER_WORKER)
 
-    def encode_range(start: int, stop: int) -> list[tuple[bytes, list[int]]]:
-        return [
-            (msgpack.encode(placement.build_specs(node)), placement.get_peer_nodes(node))
-            for node in nodes[start:stop]
-        ]
+    def encode_node(number: int) -> tuple[bytes, list[int]]:
+        node = nodes[number]
+        return msgpack.encode(placement.build_specs(node)), placement.get_peer_nodes(node)
 
-    # The system libraries of macOS do not survive a fork.
-    if worker_count < 2 or sys.platform != "linux":
-        return encode_range(0, node_count)
-    bounds = [node_count * worker // worker_count for worker in range(worker_count + 1)]
-    with map_in_forks(worker_count, encode_range, bounds[:-1], bounds[1:]) as results:
-        return list(chain.from_iterable(results))
+    with map_in_workers(encode_node, len(nodes), len(placement.device_ids)) as results:
+        return list(results)
 
 
 def _register_nodes(

@@ -7,8 +7,9 @@ the regions "r1" and "r2", of which the nearer also holds the 2 devices.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain
 from typing import Protocol
 
 import numpy as np
@@ -17,6 +18,7 @@ from meshfl.admin.node_tree import Graph
 from meshfl.admin.node_tree import label_components as label_graph_components
 from meshfl.admin.placement import Coordinates, Integers, Topology, build_graph, measure_hops
 from meshfl.admin.reliable_links import select_reliable_links
+from meshfl.admin.worker_processes import map_in_workers
 from meshfl.errors import InputError
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.readings.components import Mask, group_rows, label_components, split_links
@@ -141,7 +143,7 @@ def _subdivide_parts(
         links = select_reliable_links(links[is_inside], survey, device_count)
     graph, divided_parts = build_graph(links, device_count), []
     for name, rows in parts:
-        pieces = list(_bisect_recursively(_select_subgraph(graph, rows), rows, region_size))
+        pieces = _bisect_recursively(_select_subgraph(graph, rows), rows, region_size)
         is_numbered = name and len(pieces) > 1
         divided_parts += [
             (f"{name}.{number}" if is_numbered else name, piece)
@@ -154,15 +156,19 @@ def _select_subgraph(graph: Graph, rows: Integers) -> Graph:
     return graph if len(rows) == graph.shape[0] else graph[rows][:, rows]
 
 
-def _bisect_recursively(graph: Graph, rows: Integers, region_size: int) -> Iterator[Integers]:
+def _bisect_recursively(graph: Graph, rows: Integers, region_size: int) -> list[Integers]:
     """`graph` is connected, and its vertices are `rows`."""
     part_count = int(len(rows) / region_size + 0.5)
     sides = _bisect_graph(graph, part_count // 2 / part_count) if part_count > 1 else []
     if min(map(len, sides), default=0) < WITNESS_COUNT:
-        yield rows
-        return
-    for side in sides:
-        yield from _bisect_recursively(_select_subgraph(graph, side), rows[side], region_size)
+        return [rows]
+
+    def divide_side(number: int) -> list[Integers]:
+        side = sides[number]
+        return _bisect_recursively(_select_subgraph(graph, side), rows[side], region_size)
+
+    with map_in_workers(divide_side, len(sides), len(rows)) as results:
+        return list(chain.from_iterable(results))
 
 
 def _bisect_graph(graph: Graph, first_share: float) -> list[Integers]:

@@ -7,7 +7,7 @@ example, two regions of 100 devices on 4 nodes put the indexes 0 to 49 on both n
 import heapq
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import accumulate, pairwise
@@ -18,6 +18,7 @@ import numpy as np
 from meshfl.admin.placement import Integers, Placement, plan_placement
 from meshfl.admin.region_division import MeshDivision, RegionMesh
 from meshfl.admin.uplinks import NO_UPLINK
+from meshfl.admin.worker_processes import map_in_workers
 from meshfl.errors import InputError
 from meshfl.node.changes import format_node_name
 from meshfl.protocol.borders import BorderLink
@@ -60,6 +61,7 @@ def place_regions(
     failure_domains: Sequence[int],
     *,
     on_nodes: NodeListener | None = None,
+    weather_zones: Mapping[str, str] | None = None,
     place_mesh: Callable[..., Placement] = plan_placement,
     **options: Any,
 ) -> list[PlacedRegion]:
@@ -67,14 +69,24 @@ def place_regions(
     meshes, placements = division.regions, []
     region_nodes = _allocate_nodes(meshes, failure_domains)
     node_ranges, all_domains = [range(0)] * len(failure_domains), tuple(failure_domains)
-    for mesh, nodes in zip(meshes, region_nodes, strict=True):
-        placement = place_mesh(
+    # Of several regions, each is reported after its placement, which a worker process may plan.
+    early_listener, late_listener = (on_nodes, None) if len(meshes) == 1 else (None, on_nodes)
+
+    def place_region(number: int) -> Placement:
+        mesh, nodes = meshes[number], region_nodes[number]
+        return place_mesh(
             mesh,
             [failure_domains[node] for node in nodes],
             link_survey=mesh.link_survey,
-            on_node_ranges=on_nodes and partial(_report_nodes, on_nodes, nodes),
+            on_node_ranges=early_listener and partial(_report_nodes, early_listener, nodes),
             **options,
         )
+
+    with map_in_workers(place_region, len(meshes), len(division.mesh.device_ids)) as results:
+        region_placements = list(results)
+    for placement, nodes in zip(region_placements, region_nodes, strict=True):
+        if late_listener:
+            _report_nodes(late_listener, nodes, placement.device_ids, placement.node_ranges)
         for node, indexes in zip(nodes, placement.node_ranges, strict=True):
             node_ranges[node] = indexes
         device_nodes = np.take(nodes, placement.device_nodes)
@@ -84,6 +96,7 @@ def place_regions(
                 device_nodes=device_nodes,
                 node_ranges=node_ranges,
                 failure_domains=all_domains,
+                weather_zones=weather_zones or placement.weather_zones,
             )
         )
     names = tuple(mesh.name for mesh in meshes)
