@@ -16,7 +16,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.radio import fleet_rounds as radio
 from meshfl.device.tasks import sweep
 from meshfl.device.tasks.collect import CollectTask
-from meshfl.device.tasks.voting import VotingTask
+from meshfl.device.tasks.voting import CensusTask, ProposeTask
 from meshfl.mesh.position import ATTACHED
 
 # Fewer votes are not worth a packet.
@@ -24,7 +24,9 @@ MIN_VOTE_COUNT = 16
 
 
 def is_uplink_idle(task):
-    link = task.port._packets.links[task.port.index]._links.get(task.waves.position.parent)
+    link = task.participant.port._packets.links[task.participant.port.index]._links.get(
+        task.waves.position.parent
+    )
     return link is None or not (link.queue or link.in_flight)
 
 
@@ -37,7 +39,7 @@ def forward_if_idle(task, share):
     if is_uplink_idle(task) and not waves.is_own_answer_pending:
         waves._send_replies(task.take_final_answers(), is_final=False)
     else:
-        task.port.call_later(waves.hop_seconds, partial(forward_if_idle, task, share))
+        task.participant.port.call_later(waves.hop_seconds, partial(forward_if_idle, task, share))
 
 
 def main():
@@ -50,7 +52,8 @@ def main():
         forward_if_idle(task, share)
         return ()
 
-    VotingTask.take_partial_answers = CollectTask.take_partial_answers = take_partial_answers
+    for task_type in (CensusTask, CollectTask, ProposeTask):
+        task_type.take_partial_answers = take_partial_answers
     sweep.MIN_SWEEP_HEIGHT = 1 << 30
     sys.argv += ["--set", "pipelined_waves=false"]
     radio.main()

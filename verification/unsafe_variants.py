@@ -61,7 +61,7 @@ def train_before_commit():
         accepted = device.replica.core.accepted
         cluster_id = device.replica.durable.cluster_id
         if isinstance(message, Propose) and accepted and cluster_id in accepted.cluster_indexes:
-            device.participant.trainer.start_round(accepted, cluster_id, {}, device.replica)
+            device.participant.get_trainer().start_round(accepted, cluster_id, {}, device.replica)
 
     return patch.object(Device, "receive_message", train_on_accept)
 

@@ -220,7 +220,7 @@ def test_a_first_survey_keeps_an_answer_whose_link_fails_as_it_is_sent(monkeypat
     relay, parent = list_longest_path(plan)[-6:-4]
 
     def fail_link_and_answer(task):
-        if task.port.index == relay:
+        if task.participant.port.index == relay:
             failed_links.append({relay, parent})
         return take_final_answers(task)
 

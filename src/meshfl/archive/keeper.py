@@ -2,7 +2,7 @@
 
 Every device relays searches. Only the archive's owner, one device per node, answers them, reports
 in collect waves, pulls rounds and decides the node's readiness. A device that has answered a
-collect wave which the owner missed becomes the owner.
+collect wave which the owner missed becomes the owner. A device creates its keeper at the first use.
 """
 
 from collections.abc import Callable
@@ -42,6 +42,8 @@ class DeviceLog(Protocol):
     head: Epoch
     is_confirmed: bool
     is_durable: bool
+    # The head of the newest collect wave that the device answered.
+    reported_number: int
 
     def persist_state(self) -> None: ...
 
@@ -56,7 +58,6 @@ class ArchiveKeeper:
         "_platform",
         "_port",
         "_puller",
-        "_report_epoch",
         "_request_heads",
         "_request_round",
         "routes",
@@ -80,8 +81,6 @@ class ArchiveKeeper:
         self.routes = HolderRoutes(port, platform, tree)
         self.search = ArchiveSearch(port, tree, self.routes, self)
         self._puller: Puller | None = None
-        # The head of the newest collect wave that the device answered.
-        self._report_epoch = -1
         # No connected node had any of the rounds in the newest request.
         self._is_unsupplied = False
         # The node lacked a round at its newest write. The archive counts pulled ones at once.
@@ -106,24 +105,21 @@ class ArchiveKeeper:
         self._platform.archive.owner_index = self._port.index
         self._port.call_later(0, self.handle_durable)
 
-    def build_report(self, head_epoch: int) -> ArchiveReport | None:
-        """Return the device's own part of the answer to the collect wave after `head_epoch`."""
+    def build_report(self) -> ArchiveReport | None:
+        """Return the owner's part of the answer to the collect wave after its head."""
         archive, head = self._platform.archive, self._log.head
-        if head.number != head_epoch:
+        if self._port.is_storage_failing():
             return None
-        self._report_epoch = head_epoch
-        if not self._is_owner() or self._port.is_storage_failing():
-            return None
-        archive.owner_epoch = head_epoch
+        archive.owner_epoch = head.number
         if self._puller is not None:
             self._puller.cancel_backoff()
         self._port.call_later(0, self.handle_durable)
         return build_report(archive, head, self._platform.location, self._port.index)
 
-    def handle_proposal(self, head_epoch: int) -> None:
+    def replace_owner(self) -> None:
+        """Call at a proposal, if the owner has missed the collect wave that the device answered."""
         archive = self._platform.archive
-        if archive.owner_epoch < head_epoch == self._report_epoch:
-            archive.owner_index, archive.owner_epoch = self._port.index, head_epoch
+        archive.owner_index, archive.owner_epoch = self._port.index, self._log.reported_number
 
     def handle_message(self, source: int, message: ArchiveMessage) -> None:
         if isinstance(message, SearchReply):
@@ -188,7 +184,8 @@ class ArchiveKeeper:
     def _list_requested_rounds(self) -> RoundCoverage | None:
         """A member gets a new head's model with its commit, so pulls wait for the next wave."""
         archive, head = self._platform.archive, self._log.head
-        requested = self._list_lacking_rounds(includes_heads=self._report_epoch == head.number)
+        has_reported = self._log.reported_number == head.number
+        requested = self._list_lacking_rounds(includes_heads=has_reported)
         for version in archive.list_candidates():
             cluster_id, rounds = version.cluster_id, list_deciding_rounds(version, head)
             requested[cluster_id] = rounds | requested.get(cluster_id, BitMap())

@@ -9,13 +9,14 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Protocol
 
-from msgspec import field
 from msgspec.structs import replace
 
 from meshfl.cluster_trees.wire.messages import Retain
 from meshfl.device.tasks.base import READY
 from meshfl.device.tasks.collect import CollectTask
+from meshfl.device.wave_participant import WaveParticipant
 from meshfl.protocol.answers import Answer, CollectAnswer
+from meshfl.protocol.round_messages import Collect
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.wire.reports import ClusterSum
 
@@ -28,21 +29,30 @@ class Relays(Protocol):
     def end_training(self) -> None: ...
 
 
-class ClusterCollectTask(CollectTask, kw_only=True):
-    relays: Relays
-    # By cluster index: the child toward the aggregator, as the newest election has planned it.
-    planned_routes: dict[int, int]
-    # Those of them that were told to retain sums in this wave.
-    retaining_children: dict[int, int] = field(default_factory=dict)
-    # By cluster index, for each cluster that this device retains.
-    retained_sums: dict[int, list[ClusterSum]] = field(default_factory=dict)
-    # TrainingReport.diverted_counts that were not yet forwarded.
-    diverted_counts: Counter[int] = field(default_factory=Counter)
-    # By child and cluster index.
-    update_counts: Counter[tuple[int, int]] = field(default_factory=Counter)
-    is_started: bool = False
-    # It leaves after the task's state has advanced, since a hub then takes its answer at once.
-    own_sum: ClusterSum | None = None
+class ClusterCollectTask(CollectTask):
+    def __init__(
+        self,
+        request: Collect,
+        participant: WaveParticipant,
+        relays: Relays,
+        planned_routes: dict[int, int],
+    ) -> None:
+        super().__init__(request, participant)
+        self.get_training()
+        self.relays = relays
+        # By cluster index: the child toward the aggregator, as the newest election has planned it.
+        self.planned_routes = planned_routes
+        # Those of them that were told to retain sums in this wave.
+        self.retaining_children: dict[int, int] = {}
+        # By cluster index, for each cluster that this device retains.
+        self.retained_sums: dict[int, list[ClusterSum]] = {}
+        # TrainingReport.diverted_counts that were not yet forwarded.
+        self.diverted_counts: Counter[int] = Counter()
+        # By child and cluster index.
+        self.update_counts: Counter[tuple[int, int]] = Counter()
+        self.is_started = False
+        # It leaves after the task's state has advanced, since a hub then takes its answer at once.
+        self.own_sum: ClusterSum | None = None
 
     def resume(self) -> None:
         if not self.is_started:
@@ -65,7 +75,7 @@ class ClusterCollectTask(CollectTask, kw_only=True):
                     self.retaining_children[index] = child
                     child_masks[child] |= 1 << index
         for child, child_mask in child_masks.items():
-            self.port.send(child, Retain(self.request.header.wave_id, child_mask))
+            self.participant.port.send(child, Retain(self.request.header.wave_id, child_mask))
 
     def add_answer(self, child: int, answer: Answer) -> None:
         super().add_answer(child, answer)
@@ -74,8 +84,7 @@ class ClusterCollectTask(CollectTask, kw_only=True):
             self.update_counts[child, cluster_sum.cluster_index] += cluster_sum.update_count
         for index, count in (answer.training.diverted_counts or {}).items():
             self.diverted_counts[index] += count
-            member_counts = self.training.member_counts
-            member_counts[child, index] = member_counts.get((child, index), 0) + count
+            self.get_training().child_counts.append((child, index, count))
 
     def take_final_answers(self) -> Sequence[Answer]:
         *answers, last = super().take_final_answers()
@@ -97,7 +106,8 @@ class ClusterCollectTask(CollectTask, kw_only=True):
     def _hand_over_sum(self, cluster_index: int) -> bool:
         if not self.request.uses_cluster_trees:
             return super()._hand_over_sum(cluster_index)
-        self.own_sum = self._divert_sum(self.trainer.build_sum(self.request, cluster_index))
+        own_sum = self.participant.get_trainer().build_sum(self.request, cluster_index)
+        self.own_sum = self._divert_sum(own_sum)
         return True
 
     def _take_sums(self, max_cluster_index: int) -> tuple[ClusterSum, ...]:

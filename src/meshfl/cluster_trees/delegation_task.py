@@ -5,15 +5,15 @@ its subtree. To build blends, it fetches the newest models of other aggregators.
 the model that it has chosen.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
-from msgspec import field
 from msgspec.structs import replace
 
 from meshfl.cluster_trees.collect_task import ClusterCollectTask
 from meshfl.cluster_trees.delegation import Election, build_outcome, choose_donors
 from meshfl.cluster_trees.wire.delegation import Delegation, Outcome
 from meshfl.device.tasks.validation import ValidationTask
+from meshfl.device.wave_participant import WaveParticipant
 from meshfl.protocol.answers import Answer, ValidationAnswer
 from meshfl.protocol.records import ClusterEntry
 from meshfl.protocol.round_messages import ModelTransfer, Validation
@@ -24,14 +24,18 @@ from meshfl.rounds.sums import compact_sum, merge_sums
 from meshfl.rounds.validation import choose_domains
 
 
-class DelegationTask(ValidationTask, kw_only=True):
-    collect: ClusterCollectTask
-    route_request: Callable[[Validation], Iterable[tuple[int, Validation]]]
-    # By child. The device's own are under NO_DEVICE.
-    delegations: dict[int, list[Delegation]] | None = None
-    required_hashes: set[bytes] = field(default_factory=set)
-    candidate_sets: list[CandidateSet] = field(default_factory=list)
-    outcomes: tuple[Outcome, ...] = ()
+class DelegationTask(ValidationTask):
+    def __init__(
+        self, request: Validation, participant: WaveParticipant, collect: ClusterCollectTask
+    ) -> None:
+        super().__init__(request, participant)
+        self.collect = collect
+        self.port, self.models = participant.port, participant.models
+        # By child. The device's own are under NO_DEVICE.
+        self.delegations: dict[int, list[Delegation]] | None = None
+        self.required_hashes: set[bytes] = set()
+        self.candidate_sets: list[CandidateSet] = []
+        self.outcomes: tuple[Outcome, ...] = ()
 
     def add_answer(self, child: int, answer: Answer) -> None:
         super().add_answer(child, answer)
@@ -80,13 +84,13 @@ class DelegationTask(ValidationTask, kw_only=True):
                 *children,
             ):
                 parts = [delegation.total, *collect.retained_sums.pop(index, ())]
-                total = merge_sums(parts, self.collect.platform.aggregation)
+                total = merge_sums(parts, self.participant.platform.aggregation)
                 delegations.append(replace(delegation, total=total))
                 if child is not None:
                     fixed_routes[index] = child
         is_proposer = self.waves.position.is_root
         election = Election(
-            children, collect.training.member_counts, collect.update_counts, is_proposer
+            children, collect.get_training().count_members(), collect.update_counts, is_proposer
         )
         totals = [delegation.total for delegation in delegations]
         routes = election.route_clusters(totals, fixed_routes)
@@ -99,7 +103,7 @@ class DelegationTask(ValidationTask, kw_only=True):
     def _request_models(self, own_delegations: Iterable[Delegation]) -> None:
         """A relay needs the heads too, as the bases of the outcomes, but does not wait for them."""
         entries = self.replica.head.record.clusters
-        interval_rounds = self.collect.platform.settings.exchange_interval_rounds
+        interval_rounds = self.participant.platform.settings.exchange_interval_rounds
         required: list[ClusterEntry] = []
         for index in (delegation.total.cluster_index for delegation in own_delegations):
             required.append(entries[index])
@@ -124,7 +128,7 @@ class DelegationTask(ValidationTask, kw_only=True):
                 sums[index] = delegation.total
                 rejection_counts[entry.head.cluster_id] = delegation.rejection_count
         inputs = RoundInputs(entries, sums, rejection_counts, {})
-        self.candidate_sets = build_candidate_sets(inputs, models, self.collect.platform)
+        self.candidate_sets = build_candidate_sets(inputs, models, self.participant.platform)
 
     def _forward_request(self, delegations: dict[int, list[Delegation]]) -> None:
         request, waves = self.request, self.waves
@@ -138,7 +142,7 @@ class DelegationTask(ValidationTask, kw_only=True):
         self.request = request = replace(
             request, groups=groups, domains=tuple(dict.fromkeys(domains)), delegations=()
         )
-        routes = dict(self.route_request(request))
+        routes = dict(self.participant.route_validation(request))
         for child, child_delegations in delegations.items():
             part = routes.pop(child, replace(request, groups=(), domains=()))
             routes[child] = replace(
@@ -150,5 +154,5 @@ class DelegationTask(ValidationTask, kw_only=True):
         if not self.port.has_field_links:
             return delegation
         return replace(
-            delegation, total=compact_sum(delegation.total, self.collect.platform.aggregation)
+            delegation, total=compact_sum(delegation.total, self.participant.platform.aggregation)
         )

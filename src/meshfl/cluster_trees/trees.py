@@ -16,11 +16,13 @@ from meshfl.cluster_trees.wire.messages import (
     SumReply,
     SumRequest,
 )
-from meshfl.device.aggregation import SharedTreePaths, ValidationRouter, ValidationRoutes
+from meshfl.device.aggregation import SharedTreePaths, ValidationRoutes
 from meshfl.device.tasks.validation import ValidationTask
+from meshfl.device.wave_participant import WaveParticipant
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
+from meshfl.protocol.round_messages import Collect, Validation
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.models import ModelRoute
@@ -61,19 +63,20 @@ class ClusterTrees:
         # The device's part in the newest collect wave.
         self.collect: ClusterCollectTask | None = None
 
-    def create_collect_task(self, **fields: Any) -> ClusterCollectTask:
-        """`fields` are those of CollectTask."""
+    def create_collect_task(
+        self, request: Collect, participant: WaveParticipant
+    ) -> ClusterCollectTask:
         routes = {} if self.collect is None else self.collect.planned_routes
-        self.collect = ClusterCollectTask(**fields, relays=self, planned_routes=routes)
+        self.collect = ClusterCollectTask(request, participant, self, routes)
         return self.collect
 
     def create_validation_task(
-        self, route_request: ValidationRouter, **fields: Any
+        self, request: Validation, participant: WaveParticipant
     ) -> tuple[ValidationTask, ValidationRoutes]:
-        if not (fields["request"].delegations and self.collect):
-            return SharedTreePaths.create_validation_task(route_request, **fields)
+        if not (request.delegations and self.collect):
+            return SharedTreePaths.create_validation_task(request, participant)
         # The task forwards the request itself, with the groups that it adds.
-        return DelegationTask(**fields, collect=self.collect, route_request=route_request), ()
+        return DelegationTask(request, participant, self.collect), ()
 
     def create_validation_driver(self, *arguments: Any) -> ClusterValidationDriver:
         return ClusterValidationDriver(lambda: self.collect, *arguments)
@@ -155,7 +158,7 @@ class ClusterTrees:
         task, waves = self.collect, self._waves
         if task is not None and task.request.header.wave_id == waves.wave_id:
             if parts:
-                task.training.sums.setdefault(cluster_index, []).extend(parts)
+                task.get_training().sums.setdefault(cluster_index, []).extend(parts)
             if parts or is_waiting:
                 waves.defer_reply(cluster_index)
             if not is_waiting:
@@ -167,7 +170,7 @@ class ClusterTrees:
         if task is None or not task.request.uses_cluster_trees:
             return children
         masks = {child: subtree.cluster_mask for child, subtree in children.items()}
-        for child, index in task.training.member_counts:
+        for child, index, _ in task.get_training().child_counts:
             if child in masks:
                 masks[child] &= ~(1 << index)
         senders = [(child, i) for i, relay in self._relays.items() for child in relay.children]

@@ -5,7 +5,7 @@ interface and the default mode; meshfl.cluster_trees implements the others.
 """
 
 from collections.abc import Callable, Container, Iterable
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from meshfl.cluster_trees.wire.messages import ClusterMessage
 from meshfl.device.tasks.collect import CollectTask
@@ -14,14 +14,16 @@ from meshfl.device.validation import ValidationDriver
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
-from meshfl.protocol.round_messages import Validation
+from meshfl.protocol.round_messages import Collect, Validation
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.models import ModelCache
 
+if TYPE_CHECKING:
+    from meshfl.device.wave_participant import WaveParticipant
+
 # Each child with its part of a validation request.
 ValidationRoutes = Iterable[tuple[int, Validation]]
-ValidationRouter = Callable[[Validation], list[tuple[int, Validation]]]
 
 
 class AggregationPaths(Protocol):
@@ -31,10 +33,10 @@ class AggregationPaths(Protocol):
     def models(self) -> ModelCache: ...
 
     @property
-    def create_collect_task(self) -> Callable[..., CollectTask]: ...
+    def create_collect_task(self) -> Callable[[Collect, "WaveParticipant"], CollectTask]: ...
 
     def create_validation_task(
-        self, route_request: ValidationRouter, **fields: Any
+        self, request: Validation, participant: "WaveParticipant"
     ) -> tuple[ValidationTask, ValidationRoutes]:
         """Return the task, and the requests that the device forwards at once."""
 
@@ -76,10 +78,9 @@ class SharedTreePaths:
 
     @staticmethod
     def create_validation_task(
-        route_request: ValidationRouter, **fields: Any
+        request: Validation, participant: "WaveParticipant"
     ) -> tuple[ValidationTask, ValidationRoutes]:
-        task = ValidationTask(**fields)
-        return task, reversed(route_request(task.request))
+        return ValidationTask(request, participant), reversed(participant.route_validation(request))
 
     def handle_field_proposal(self) -> None:
         self.models.defer_pushes()

@@ -18,7 +18,7 @@ def release_device(device: Device) -> None:
         device.tree,
         device.waves,
         device.replica,
-        device.keeper,
+        device.participant.keeper,
         device.participant,
         device.chain,
         device,

@@ -14,15 +14,12 @@ from meshfl.protocol.round_messages import Collect
 class Surveyor:
     """Builds one device's contribution."""
 
-    __slots__ = ("_device_id", "_membership", "edges")
+    __slots__ = ("_device_id", "_edges", "_membership")
 
     def __init__(self, device_id: str, membership: Membership, edges: SimilarityEdges) -> None:
         self._device_id = device_id
         self._membership = membership
-        self.edges = edges
-
-    def get_signature(self) -> bytes | None:
-        return self._membership.signature
+        self._edges = edges
 
     def is_ready(self, request: Collect) -> bool:
         """A summary needs the signature, and so does an uncounted device's request to join."""
@@ -33,14 +30,17 @@ class Surveyor:
 
     def build_survey(self, request: Collect, head: Epoch, is_member: bool) -> Survey | None:
         membership = self._membership
+        is_notable = membership.is_outlier or membership.is_refreshed or not membership.signature
+        if not (is_notable or request.needs_summary or request.needs_edges):
+            return None
         if request.needs_summary and not self.is_ready(request):
             return Survey(pending_count=1)
         totals = summary = None
         if request.needs_summary and (signature := membership.enter_survey(head)):
             summary = summarize_signature(signature, self._device_id, len(head.roster))
         is_surveyed = summary is not None
-        if is_member and request.needs_edges and self.edges.is_measuring:
-            cut_weight, volume, _ = self.edges.get_weights(head)
+        if is_member and request.needs_edges and self._edges.is_measuring:
+            cut_weight, volume, _ = self._edges.get_weights(head)
             totals = {membership.cluster_index: (int(is_surveyed), cut_weight, volume)}
         elif is_member and is_surveyed:
             totals = {membership.cluster_index: (1, 0.0, 0.0)}

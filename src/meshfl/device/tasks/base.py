@@ -12,15 +12,13 @@ durable by then. The device calls `resume` after every event that can end a stat
 from abc import abstractmethod
 from collections.abc import Sequence
 from enum import IntEnum, auto
-from typing import ClassVar, Generic, TypeVar
+from typing import TYPE_CHECKING, Generic, TypeVar
 
-from msgspec import Struct
-
-from meshfl.device.replica import Replica
-from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer
-from meshfl.protocol.effects import Port
 from meshfl.protocol.round_messages import Request
+
+if TYPE_CHECKING:
+    from meshfl.device.wave_participant import WaveParticipant
 
 
 class TaskState(IntEnum):
@@ -30,60 +28,47 @@ class TaskState(IntEnum):
     ANSWERED = auto()
 
 
-class TaskEvent(IntEnum):
-    REQUEST_APPLIED = auto()
-    WORK_FINISHED = auto()
-    ANSWER_TAKEN = auto()
-
-
 CATCHING_UP, WORKING, READY, ANSWERED = TaskState
-REQUEST_APPLIED, WORK_FINISHED, ANSWER_TAKEN = TaskEvent
-
-TRANSITIONS = {
-    (CATCHING_UP, REQUEST_APPLIED): WORKING,
-    (CATCHING_UP, ANSWER_TAKEN): ANSWERED,
-    (WORKING, WORK_FINISHED): READY,
-    (WORKING, ANSWER_TAKEN): ANSWERED,
-    (READY, ANSWER_TAKEN): ANSWERED,
-    (ANSWERED, ANSWER_TAKEN): ANSWERED,
-}
 # The states in which the device has an answer of its own to add.
 ANSWERING_STATES = (WORKING, READY)
 
 RequestT = TypeVar("RequestT", bound=Request)
 
 
-class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
-    """Implements mesh.waves.WaveContent. As a Struct, it is created without a Python call."""
+class WaveTask(Generic[RequestT]):
+    """Implements mesh.waves.WaveContent.
 
-    # Whether the answer needs more than a vote.
-    has_work: ClassVar[bool] = True
-    request: RequestT
-    port: Port
-    waves: Waves
-    replica: Replica
-    state: TaskState = CATCHING_UP
+    Every device creates one per wave. So a field that most devices never change has an immutable
+    default in its class, and rare work is tested for before it is called.
+    """
+
     # In a census or collect wave, each child with each vote set that it sent. See inspection.relay.
     child_voters: tuple[tuple[int, bytes], ...] = ()
+
+    def __init__(self, request: RequestT, participant: "WaveParticipant") -> None:
+        self.request = request
+        self.participant = participant
+        self.waves = participant.waves
+        self.replica = participant.replica
+        self.state = CATCHING_UP
 
     def resume(self) -> None:
         replica, header = self.replica, self.request.header
         if self.state is CATCHING_UP:
             if replica.head.number < header.head_epoch or not self._apply_request():
                 return
-            self.state = TRANSITIONS[CATCHING_UP, REQUEST_APPLIED]
-        if self.state is not WORKING:
+            self.state = WORKING
+        elif self.state is not WORKING:
             return
-        if replica.head.hash != header.head_hash:
-            # The device is ahead of the proposer.
-            is_finished = True
-        elif replica.vote is None and not replica.is_durable:
-            is_finished = self.port.is_storage_failing()
-        else:
-            is_finished = not self.has_work or self._advance_work()
-        if is_finished:
-            self.state = TRANSITIONS[WORKING, WORK_FINISHED]
-            self.waves.finish_own_answer()
+        # Otherwise the device is ahead of the proposer, and has no work.
+        if replica.head.hash == header.head_hash:
+            if replica.vote is None and not replica.is_durable:
+                if not self.participant.port.is_storage_failing():
+                    return
+            elif not self._advance_work():
+                return
+        self.state = READY
+        self.waves.finish_own_answer()
 
     @abstractmethod
     def add_answer(self, child: int, answer: Answer) -> None:
@@ -104,7 +89,7 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
 
     def get_write_wait_seconds(self) -> float:
         """The write timeout decides whether a disk is slow. A write can queue behind one other."""
-        if self.replica.is_durable or self.port.is_storage_failing():
+        if self.replica.is_durable or self.participant.port.is_storage_failing():
             return 0.0
         return 2 * self.replica.options.write_timeout_milliseconds / 1000
 
@@ -118,7 +103,7 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
 
     def _advance_work(self) -> bool:
         """Start the work that has become possible, and return whether all has finished."""
-        raise NotImplementedError
+        return True
 
     def _build_type_error(self, answer: Answer) -> ValueError:
         return ValueError(f"{type(answer).__name__} cannot answer {type(self.request).__name__}")

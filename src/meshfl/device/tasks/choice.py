@@ -3,10 +3,9 @@
 from collections.abc import Sequence
 
 from meshfl.consensus.promises import merge_votes
-from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
+from meshfl.device.tasks.base import ANSWERED, ANSWERING_STATES, WaveTask
 from meshfl.device.tasks.partial_answers import has_label_batch
 from meshfl.membership.choices import build_choice
-from meshfl.membership.membership import Membership
 from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.membership.wire.reports import ChoiceAnswer
 from meshfl.protocol.answers import Answer
@@ -15,9 +14,7 @@ from meshfl.protocol.records import compute_hash, decode_indexes
 from meshfl.protocol.votes import Votes
 
 
-class ChoiceTask(WaveTask[ChoiceRequest], kw_only=True):
-    has_work = False
-    membership: Membership
+class ChoiceTask(WaveTask[ChoiceRequest]):
     # The choices that were not yet forwarded.
     parts: tuple[Votes, ...] = ()
 
@@ -30,24 +27,26 @@ class ChoiceTask(WaveTask[ChoiceRequest], kw_only=True):
         return True
 
     def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
-        is_due = self.port.has_field_links and has_label_batch(self.parts)
+        is_due = self.waves.has_field_links and has_label_batch(self.parts)
         return (self._take_choices(),) if is_due else ()
 
     def take_final_answers(self) -> Sequence[Answer]:
         self.replica.freshness.set_deferring(False)
-        head, request, membership = self.replica.head, self.request, self.membership
+        head, request, membership = self.replica.head, self.request, self.participant.membership
         may_answer = self.state in ANSWERING_STATES and head.hash == request.header.head_hash
-        may_answer &= self.port.index not in decode_indexes(request.excluded)
-        self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
+        may_answer &= self.participant.port.index not in decode_indexes(request.excluded)
+        self.state = ANSWERED
         if may_answer and membership.is_signature_known:
             cluster_index = membership.choose_cluster(head, request.partition)
             self.parts += (build_choice(membership, head, request.partition, cluster_index),)
-            self.port.record(ClusterChoice(compute_hash(request.partition).hex(), cluster_index))
+            self.participant.port.record(
+                ClusterChoice(compute_hash(request.partition).hex(), cluster_index)
+            )
         return (self._take_choices(),)
 
     def _take_choices(self) -> ChoiceAnswer:
         parts, self.parts = self.parts, ()
-        return ChoiceAnswer(merge_votes(parts, self.port.has_field_links))
+        return ChoiceAnswer(merge_votes(parts, self.waves.has_field_links))
 
     def _apply_request(self) -> bool:
         return True

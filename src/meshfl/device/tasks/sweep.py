@@ -6,18 +6,18 @@ replies go on, in case a dead relay delays the sweep or its votes are no majorit
 """
 
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
-from msgspec import field
 from msgspec.structs import replace
 
-from meshfl.device.replica import Replica
 from meshfl.device.tasks.base import ANSWERING_STATES
 from meshfl.device.tasks.voting import ProposeTask
-from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer, ProposeAnswer
-from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.round_messages import Propose
+
+if TYPE_CHECKING:
+    from meshfl.device.wave_participant import WaveParticipant
 
 # This share of the height holds 62% of the devices on a line, and 60% in a square.
 SWEEP_HEIGHT_SHARE = 0.62
@@ -26,13 +26,13 @@ MIN_SWEEP_HEIGHT = 25
 
 
 class SweepTask(ProposeTask):
-    swept_children: set[int] = field(default_factory=set)
+    swept_children: frozenset[int] = frozenset()
     has_swept: bool = False
 
     def add_answer(self, child: int, answer: Answer) -> None:
         super().add_answer(child, answer)
         if isinstance(answer, ProposeAnswer) and answer.is_sweep:
-            self.swept_children.add(child)
+            self.swept_children |= {child}
 
     def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
         waves = self.waves
@@ -44,19 +44,16 @@ class SweepTask(ProposeTask):
         return (ProposeAnswer(self._take_votes(own_vote), is_sweep=True),)
 
 
-def create_sweep_task(
-    *, request: Propose, port: Port, waves: Waves, replica: Replica
-) -> ProposeTask:
+def create_sweep_task(request: Propose, participant: "WaveParticipant") -> ProposeTask:
     """Return the device's task, which is an ordinary one outside the sweep depth."""
-    depth = request.sweep_depth
-    if waves.position.is_root and replica.is_confirmed:
+    depth, waves = request.sweep_depth, participant.waves
+    if waves.position.is_root and participant.replica.is_confirmed:
         height = waves.measure_subtree()[1]
         depth = round(SWEEP_HEIGHT_SHARE * height) + 1 if height >= MIN_SWEEP_HEIGHT else 0
     if depth == 1 and waves.children:
         answer = ProposeAnswer(is_sweep=True)
         reply = Reply(request.header.wave_id, False, *waves.measure_subtree(), answer)
-        port.send(waves.position.parent, reply)
+        participant.port.send(waves.position.parent, reply)
     if depth:
         request = replace(request, sweep_depth=depth - 1)
-    task_type = SweepTask if depth > 1 else ProposeTask
-    return task_type(request=request, port=port, waves=waves, replica=replica)
+    return SweepTask(request, participant) if depth > 1 else ProposeTask(request, participant)

@@ -3,8 +3,7 @@
 from itertools import chain
 
 from meshfl.archive.wire.reports import Witness
-from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
-from meshfl.membership.membership import Membership
+from meshfl.device.tasks.base import ANSWERED, ANSWERING_STATES, WaveTask
 from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult
 from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.draws import draw_integer
@@ -12,8 +11,7 @@ from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.records import Epoch, Version
 from meshfl.protocol.round_messages import Validation, ValidationGroup
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
-from meshfl.protocol.workload import JobError, Platform
-from meshfl.rounds.models import ModelCache
+from meshfl.protocol.workload import JobError
 from meshfl.rounds.validation import merge_validation_results
 
 
@@ -25,11 +23,7 @@ def _list_successors(
     return tuple(parent.build_successor(number, model_hash) for model_hash in model_hashes)
 
 
-class ValidationTask(WaveTask[Validation], kw_only=True):
-    membership: Membership
-    models: ModelCache
-    device_id: str
-    platform: Platform
+class ValidationTask(WaveTask[Validation]):
     is_scoring: bool = False
     losses: tuple[float, ...] | JobError | None = None
     results: tuple[ValidationResult, ...] = ()
@@ -44,30 +38,31 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
         is_current = self.replica.durable.head.hash == self.replica.head.hash == head_hash
         if self.state in ANSWERING_STATES and is_current:
             self._add_own_results()
-        self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
+        self.state = ANSWERED
         results, self.results = self.results, ()
         return (ValidationAnswer(merge_validation_results(results)),)
 
     def _apply_request(self) -> bool:
-        groups, models, replica = self.request.groups, self.models, self.replica
+        groups, participant, replica = self.request.groups, self.participant, self.replica
+        models, membership = participant.models, participant.membership
         if models.requests and any(models.requests.keys() & g.model_hashes for g in groups):
             return False
-        draw = draw_integer(self.port.index, replica.head.number)
+        draw = draw_integer(participant.port.index, replica.head.number)
         for group in groups:
             models.pin_models(group.model_hashes)
             is_drawn = group.score_stride and draw % group.score_stride == 0
-            is_member = group.cluster_index == self.membership.cluster_index
-            if is_drawn and is_member and replica.is_confirmed and not self.membership.is_learner:
+            is_member = group.cluster_index == membership.cluster_index
+            if is_drawn and is_member and replica.is_confirmed and not membership.is_learner:
                 scored = tuple(filter(None, map(models.get_model, group.model_hashes)))
                 self.is_scoring = len(scored) == len(group.model_hashes)
                 if self.is_scoring:
                     self._follow_policy()
-                    self.port.compute(ScoreJob(scored), self._handle_losses)
+                    participant.port.compute(ScoreJob(scored), self._handle_losses)
         if replica.head.hash == self.request.header.head_hash:
             for version in chain.from_iterable(map(self._list_versions, groups)):
                 if model := models.models.get(version.model_hash):
-                    self.platform.archive.add_candidate(
-                        replica.head, version, model, self.device_id
+                    participant.platform.archive.add_candidate(
+                        replica.head, version, model, participant.device_id
                     )
         replica.persist_state()
         return True
@@ -80,12 +75,13 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
 
     def _follow_policy(self) -> None:
         """The host does so once the head is durable, which a validation does not wait for."""
-        self.platform.apply_policy(self.platform, self.replica.head.record.policy)
+        platform = self.participant.platform
+        platform.apply_policy(platform, self.replica.head.record.policy)
 
     def _advance_work(self) -> bool:
         if self.replica.is_durable:
             return not self.is_scoring
-        return self.port.is_storage_failing()
+        return self.participant.port.is_storage_failing()
 
     def _handle_losses(self, losses: tuple[float, ...] | JobError | None) -> None:
         if self.waves.content is self:
@@ -93,9 +89,10 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
             self.resume()
 
     def _add_own_results(self) -> None:
-        durable, archive = self.replica.durable, self.platform.archive
+        durable, platform = self.replica.durable, self.participant.platform
+        archive, device_id = platform.archive, self.participant.device_id
         stored = {model.hash for model in durable.models}
-        own_index = durable.head.cluster_indexes.get(self.replica.get_voting_cluster() or "")
+        own_index = durable.head.cluster_indexes.get(self.replica.voting_cluster_id or "")
         for group in self.request.groups:
             is_stored = stored.issuperset(group.model_hashes)
             if is_stored and all(map(archive.is_candidate_durable, self._list_versions(group))):
@@ -104,7 +101,7 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
                 losses = outcome if isinstance(outcome, tuple) else ()
                 result = ValidationResult(
                     group.cluster_index,
-                    (Witness(self.device_id, self.platform.location, is_member),),
+                    (Witness(device_id, platform.location, is_member),),
                     scored_count=int(bool(losses)),
                     loss_sums=losses,
                     failed_count=int(isinstance(outcome, JobError)),
