@@ -37,7 +37,7 @@ def forward_if_idle(task, share):
     if not is_waiting or task.vote_count < min_count:
         return
     if is_uplink_idle(task) and not waves.is_own_answer_pending:
-        waves._send_replies(task.take_final_answers(), is_final=False)
+        waves._send_replies(task.take_final_answers(), False)
     else:
         task.participant.port.call_later(waves.hop_seconds, partial(forward_if_idle, task, share))
 

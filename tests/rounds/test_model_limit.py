@@ -1,7 +1,8 @@
 from types import SimpleNamespace
 
 from meshfl.protocol.records import open_model
-from meshfl.rounds.models import MAX_MODEL_COUNT, ModelCache
+from meshfl.rounds.model_sets import MAX_MODEL_COUNT
+from meshfl.rounds.models import ModelCache
 
 
 def test_a_full_cache_keeps_witnessed_models():

@@ -10,7 +10,8 @@ from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Version
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE
-from meshfl.rounds.models import MAX_MODEL_COUNT, ModelCache, ModelRoute
+from meshfl.rounds.model_sets import MAX_MODEL_COUNT
+from meshfl.rounds.models import ModelCache, ModelRoute
 
 # A cluster's first two rounds use the shared tree, whose relays then have the model.
 FIRST_CLUSTER_TREE_ROUND = 3

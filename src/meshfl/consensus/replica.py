@@ -45,6 +45,7 @@ from meshfl.protocol.votes import Votes
 MAX_MARKER_COUNT = 4
 # Without `device_indexes`, its votes count in full, so it must never run twice.
 _UNNAMED_BOOT = NodeBoot(node_number=0, nonce=0, needs_name=False)
+_CONFIRMED = VoterStatus.CONFIRMED
 
 
 class ReplicaCore(Acceptor):
@@ -72,7 +73,7 @@ class ReplicaCore(Acceptor):
 
     def needs_marker(self, tree_id: int) -> bool:
         """Return whether to ask the root of `tree_id` for a marker."""
-        if self.status is VoterStatus.CONFIRMED:
+        if self.status is _CONFIRMED:
             return False
         return not any(is_later_nonce(marker, tree_id) for marker in self._markers)
 
@@ -111,7 +112,7 @@ class ReplicaCore(Acceptor):
 
     def add_marker(self, marker: int) -> None:
         """Take a nonce that a root drew after this boot."""
-        if self.status is not VoterStatus.CONFIRMED:
+        if self.status is not _CONFIRMED:
             self._markers = (marker, *self._markers)[:MAX_MARKER_COUNT]
 
     def can_confirm(self) -> bool:
@@ -123,7 +124,10 @@ class ReplicaCore(Acceptor):
 
         A bare majority would otherwise decide a record after which it has no quorum.
         """
-        if self.status is VoterStatus.CONFIRMED:
+        if self.status is _CONFIRMED:
+            if epoch.boots is self.head.boots:
+                # The head of a confirmed replica names no other boot.
+                return _CONFIRMED
             is_spent = self._names_other_boot(epoch, (self.boot.nonce,))
         elif self.status is VoterStatus.VOUCHED:
             is_spent = not (self._is_sealed(epoch) or self._is_fresh(epoch))
@@ -133,11 +137,11 @@ class ReplicaCore(Acceptor):
 
     def assign_cluster(self, cluster_id: str | None) -> Ready:
         """Take the cluster that counts the device in the head; None if there is none."""
-        if self.status is VoterStatus.CONFIRMED:
+        if self.status is _CONFIRMED:
             if cluster_id == self.cluster_id:
                 return NOTHING
         elif self.can_confirm():
-            self._set_status(VoterStatus.CONFIRMED)
+            self._set_status(_CONFIRMED)
             self._markers = ()
         else:
             return NOTHING
@@ -150,7 +154,7 @@ class ReplicaCore(Acceptor):
 
     def get_version_bound(self) -> int | None:
         """Return a bound on the versions that any boot has served; None unless confirmed."""
-        if self.status is not VoterStatus.CONFIRMED:
+        if self.status is not _CONFIRMED:
             return None
         if self.cluster_id is None:
             return self.version_floor
@@ -203,11 +207,7 @@ class ReplicaCore(Acceptor):
         # The roster's hash covers the incarnations and the boots.
         is_changed = epoch.record.roster_hash != self.head.record.roster_hash
         ready = Acceptor._advance_head(self, epoch)
-        if (
-            is_changed
-            and self.status is VoterStatus.CONFIRMED
-            and (self.is_replaced() or self.is_displaced())
-        ):
+        if is_changed and self.status is _CONFIRMED and (self.is_replaced() or self.is_displaced()):
             self._set_status(VoterStatus.UNCONFIRMED)
             self.cluster_id = None
         elif is_changed and not self.boot.needs_name:
@@ -225,7 +225,7 @@ class ReplicaCore(Acceptor):
         return Acceptor._build_grant(self, status)
 
     def _apply_seal(self) -> None:
-        if self.status is not VoterStatus.CONFIRMED:
+        if self.status is not _CONFIRMED:
             is_sealed = self._is_sealed(self.head)
             self._set_status(VoterStatus.VOUCHED if is_sealed else VoterStatus.UNCONFIRMED)
             return

@@ -1,17 +1,17 @@
 """The models that a device holds, and their transfer along the tree."""
 
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Protocol
 
 from meshfl.protocol.effects import Port
-from meshfl.protocol.records import Epoch, Model, Version, open_model
+from meshfl.protocol.records import Epoch, Model, Version
 from meshfl.protocol.round_messages import ModelMissing, ModelPush, ModelRequest, ModelTransfer
 from meshfl.protocol.tree_view import TreeView
-from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
-from meshfl.rounds.model_deltas import apply_delta, build_transfer
+from meshfl.protocol.wire import NO_DEVICE
+from meshfl.rounds import model_sets
+from meshfl.rounds.model_deltas import build_transfer
+from meshfl.rounds.model_sets import MAX_MODEL_COUNT, ModelSet, PushResult
 
-# Bounds the outstanding requests, and the candidates of failed attempts at one epoch.
-MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
 # The models of a taller subtree often exceed one packet, and would delay the commit at every hop.
 MAX_DEFERRED_HEIGHT = 1
 
@@ -30,8 +30,8 @@ class ModelCache:
         "_recipients",
         "_tree",
         "deferred_batches",
+        "held",
         "models",
-        "pinned",
         "pushed_mask",
         "requests",
     )
@@ -39,9 +39,9 @@ class ModelCache:
     def __init__(self, port: Port, tree: TreeView, models: frozenset[Model]) -> None:
         self._port = port
         self._tree = tree
-        self.models = {model.hash: model for model in sorted(models, key=lambda m: m.hash)}
-        # The models that this device stores. Others that it only relays stay in memory.
-        self.pinned = models
+        self.held = model_sets.restore_model_set(models)
+        # Those of `held`.
+        self.models: Mapping[bytes, Model] = self.held.by_hash
         # For each hash requested from the parent, the waiting neighbors and their bases' hashes.
         self.requests: dict[bytes, dict[int, bytes]] = {}
         # Clusters whose model was forwarded to the children in the current wave.
@@ -49,23 +49,18 @@ class ModelCache:
         # By child, the pushes that wait for `send_deferred_pushes`; None while none may wait.
         self.deferred_batches: dict[int, _Batch] | None = None
         # For each hash, the neighbors that fetched the model since the last commit.
-        self._recipients: dict[bytes, set[int]] = {}
+        self._recipients: dict[bytes, set[int]] | None = None
 
     def get_model(self, model_hash: bytes) -> bytes | None:
         model = self.models.get(model_hash)
         return None if model is None else model.data
 
     def add_model(self, data: bytes) -> None:
-        self.push_models(((0, ModelTransfer(data)),))
+        self.handle_transfer(ModelTransfer(data))
 
     def retain_heads(self, epoch: Epoch) -> None:
-        """Keep only the models of the heads and of the best earlier versions."""
-        if not epoch.model_hashes.issuperset(self.models):
-            for model_hash in self.models.keys() - epoch.model_hashes:
-                del self.models[model_hash]
-        if self.pinned:
-            self.pinned = self.pinned.intersection(self.models.values())
-        self._recipients.clear()
+        self._set_models(model_sets.retain_heads(self.held, epoch))
+        self._recipients = None
 
     def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
         """Forward the models that `epoch` adds to `head` and that a validation has stored here."""
@@ -78,42 +73,32 @@ class ModelCache:
                     new_models.append((1 << cluster_index, build_transfer(model, base)))
         # On a radio, each hop can forward one model while it receives the next.
         for batch in zip(new_models) if self._port.has_field_links else (new_models,):
-            self.push_models(batch)
+            self.push_models(ModelPush(tuple(batch)))
 
     def pin_models(self, model_hashes: Iterable[bytes]) -> None:
-        self.pinned = self.pinned.union(filter(None, map(self.models.get, model_hashes)))
+        pinned = self.held.pinned.union(filter(None, map(self.models.get, model_hashes)))
+        self._set_models(model_sets.open_model_set(tuple(self.models.values()), pinned))
 
-    def push_models(self, models: Iterable[tuple[int, ModelTransfer]]) -> None:
-        """Add `models`, and send each child those whose cluster mask overlaps its subtree's.
+    def push_models(self, push: ModelPush) -> None:
+        """Add the models, and send each child those whose cluster mask overlaps its subtree's.
 
         A delta whose base is missing is only forwarded. A member then requests the whole model.
         """
-        children = self._list_routes()
-        batches: dict[int, _Batch] = dict.fromkeys(reversed([*children]), ()) if children else {}
-        for cluster_mask, transfer in models:
-            recipients: Container[int] = ()
-            base = self.models.get(transfer.base_hash)
-            if base is not None or not transfer.base_hash:
-                model = apply_delta(transfer.model, base) if base else open_model(transfer.model)
-                if len(self.models) >= MAX_MODEL_COUNT:
-                    self._evict_model()
-                self.models.setdefault(model.hash, model)
+        result = model_sets.apply_push(self.held, push)
+        self._set_models(result.held)
+        if self.requests:
+            for _, model in result.models:
                 if requesters := self.requests.pop(model.hash, None):
                     self._send_model(model, requesters)
-                recipients = self._recipients.get(model.hash, ())
-            new_mask = cluster_mask & ~self.pushed_mask
-            self.pushed_mask |= new_mask
-            for child, subtree in children.items():
-                if subtree.cluster_mask & new_mask and child not in recipients:
-                    batches[child] += ((cluster_mask, transfer),)
-        deferred = self.deferred_batches
-        for child, batch in batches.items():
-            if not batch:
-                continue
-            if deferred is not None and self._tree.children[child].height <= MAX_DEFERRED_HEIGHT:
-                deferred[child] = deferred.get(child, ()) + batch
-            else:
-                self._port.send(child, ModelPush(batch))
+        new_mask = result.cluster_mask & ~self.pushed_mask
+        self.pushed_mask |= new_mask
+        if new_mask and (routes := self._list_routes()):
+            for child, route in reversed([*routes.items()]):
+                child_mask = route.cluster_mask & new_mask
+                if self._recipients:
+                    child_mask &= ~self._find_fetched_clusters(child, result)
+                if child_mask:
+                    self._send_push(child, model_sets.select_transfers(push, child_mask))
 
     def defer_pushes(self) -> None:
         """Keep the models for short subtrees, so that they share a packet with the commit."""
@@ -129,9 +114,11 @@ class ModelCache:
         if transfer.base_hash and transfer.base_hash not in self.models:
             self.repeat_requests()
         else:
-            self.push_models(((0, transfer),))
+            self.push_models(ModelPush(((0, transfer),)))
 
     def add_recipients(self, model_hash: bytes, neighbors: Iterable[int]) -> None:
+        if self._recipients is None or len(self._recipients) > MAX_MODEL_COUNT:
+            self._recipients = {}
         self._recipients.setdefault(model_hash, set()).update(neighbors)
 
     def request_head_model(self, cluster_index: int, head: Version) -> None:
@@ -166,10 +153,19 @@ class ModelCache:
     def _list_routes(self) -> Mapping[int, ModelRoute]:
         return self._tree.children
 
-    def _evict_model(self) -> None:
-        oldest = min(self.models.values(), key=self.pinned.__contains__)
-        del self.models[oldest.hash]
-        self._recipients.clear()
+    def _set_models(self, held: ModelSet) -> None:
+        self.held, self.models = held, held.by_hash
+
+    def _find_fetched_clusters(self, child: int, result: PushResult) -> int:
+        recipients = self._recipients or {}
+        return sum(mask for mask, model in result.models if child in recipients.get(model.hash, ()))
+
+    def _send_push(self, child: int, push: ModelPush) -> None:
+        deferred = self.deferred_batches
+        if deferred is not None and self._tree.children[child].height <= MAX_DEFERRED_HEIGHT:
+            deferred[child] = deferred.get(child, ()) + push.models
+        else:
+            self._port.send(child, push)
 
     def _send_model(self, model: Model, requesters: dict[int, bytes]) -> None:
         self.add_recipients(model.hash, requesters)
