@@ -16,7 +16,7 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
 from meshfl.node.credentials import Credentials
 from meshfl.node.storage.change_store import add_provisioned_enrollments, read_provisioned_changes
-from meshfl.node.transport import change_exchange, dtls_carrier, field, tls_carrier
+from meshfl.node.transport import change_exchange, dtls_carrier, field, field_peer, tls_carrier
 from meshfl.node.transport.carrier import MAX_ACCEPTED_HANDSHAKE_COUNT
 from meshfl.node.transport.dtls_carrier import HEADER, DatagramKind, DtlsSession
 from meshfl.node.transport.selection import create_transport, open_mesh_listener
@@ -148,7 +148,7 @@ def test_first_frame_takes_four_flights_that_fit_the_mtu_and_are_counted(fleet, 
 
 @pytest.mark.parametrize("lost_indexes", [[0], [1], [2], [3], [0, 2, 5, 7]])
 def test_handshake_survives_the_loss_of_any_flight(fleet, monkeypatch, lost_indexes):
-    monkeypatch.setattr(field, "DIAL_DEMAND_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr(field_peer, "DIAL_DEMAND_SECONDS", TIMEOUT_SECONDS)
     if len(lost_indexes) == 1:
         # Longer than OpenSSL's own timer of 1 s.
         monkeypatch.setattr(dtls_carrier, "INITIAL_RETRY_SECONDS", 1.2)
@@ -198,7 +198,7 @@ def test_simultaneous_dials_and_restarts_of_either_end(fleet, carrier):
 
 @with_both_carriers
 def test_silent_addresses_of_a_name_are_skipped(fleet, monkeypatch, carrier):
-    monkeypatch.setattr(field, "DIAL_DEMAND_SECONDS", 0)
+    monkeypatch.setattr(field_peer, "DIAL_DEMAND_SECONDS", 0)
     monkeypatch.setattr(tls_carrier, "NEXT_ADDRESS_SECONDS", 0.05)
     mock_resolution(monkeypatch, ["127.0.0.2"] * 3 + ["127.0.0.1"])
 
@@ -214,8 +214,8 @@ def test_silent_addresses_of_a_name_are_skipped(fleet, monkeypatch, carrier):
 
 
 def test_unanswered_session_with_an_ip_address_needs_no_other_handshake(fleet, monkeypatch):
-    monkeypatch.setattr(field, "UNANSWERED_SECONDS", 0)
-    monkeypatch.setattr(field, "ACKNOWLEDGMENT_SECONDS", 0)
+    monkeypatch.setattr(field_peer, "UNANSWERED_SECONDS", 0)
+    monkeypatch.setattr(field_peer, "ACKNOWLEDGMENT_SECONDS", 0)
 
     async def run_scenario():
         sender, relay, receiver = await create_relayed_pair(fleet)
@@ -229,7 +229,7 @@ def test_unanswered_session_with_an_ip_address_needs_no_other_handshake(fleet, m
 
 
 def test_unanswered_session_is_resolved_and_dialed_again(fleet, monkeypatch):
-    monkeypatch.setattr(field, "UNANSWERED_SECONDS", 0.1)
+    monkeypatch.setattr(field_peer, "UNANSWERED_SECONDS", 0.1)
     mock_resolution(monkeypatch, hosts := ["127.0.0.1"])
 
     async def run_scenario():
@@ -248,7 +248,7 @@ def test_unanswered_session_is_resolved_and_dialed_again(fleet, monkeypatch):
 def test_session_ends_when_a_certificate_expires_and_resumes_after_a_renewal(
     fleet, monkeypatch, caplog, carrier
 ):
-    monkeypatch.setattr(field, "REFUSAL_BACKOFF_SECONDS", 0.05)
+    monkeypatch.setattr(field_peer, "REFUSAL_BACKOFF_SECONDS", 0.05)
     renew_certificate(fleet, 1, validity_days=1)
 
     async def run_scenario():
@@ -437,7 +437,7 @@ def test_nodes_with_other_source_addresses_dial_each_other_once(fleet, monkeypat
         return False
 
     monkeypatch.setattr(field, "resolves_to_host", report_mismatch)
-    monkeypatch.setattr(field, "REFUSAL_BACKOFF_SECONDS", 0)
+    monkeypatch.setattr(field_peer, "REFUSAL_BACKOFF_SECONDS", 0)
     admit_session, sessions = field.FieldTransport.admit_session, []
 
     def record_session(transport, session):
@@ -459,7 +459,7 @@ def test_nodes_with_other_source_addresses_dial_each_other_once(fleet, monkeypat
 
 def test_a_frame_that_is_held_at_the_timeout_of_a_dial_gets_another(fleet, monkeypatch):
     monkeypatch.setattr(dtls_carrier, "INITIAL_RETRY_SECONDS", 2 * TIMEOUT_SECONDS)
-    monkeypatch.setattr(field, "DIAL_DEMAND_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr(field_peer, "DIAL_DEMAND_SECONDS", TIMEOUT_SECONDS)
     monkeypatch.setattr(field, "HANDSHAKE_TIMEOUT_SECONDS", 1)
 
     async def run_scenario():

@@ -245,3 +245,17 @@ def test_one_gateway_reaches_all_regions(create_weather_fleet, transport, device
     for node in absent:
         fleet.start_node(node)
     weather.wait_for_issue(NEWEST_TIME, range(node_count))
+
+
+def test_weather_from_before_and_after_a_rotation_reaches_a_blank_disk(create_weather_fleet):
+    weather = create_weather_fleet(3, 3, "dtls", "--horizon", "96")
+    fleet = weather.fleet
+    fleet.start_all()
+    weather.publish_issues(0, NEWEST_TIME - INTERVAL)
+    assert run_command("ca", "rotate", "--state", fleet.state).exit_code == 0
+    fleet.kill_nodes(2)
+    shutil.rmtree(fleet.get_directory(2) / "data")
+    fleet.start_node(2)
+    weather.wait_for_issue(NEWEST_TIME - INTERVAL, range(3))
+    weather.publish_issues(0, NEWEST_TIME)
+    weather.wait_for_issue(NEWEST_TIME, range(3))

@@ -81,11 +81,16 @@ def collect_bodies(
         if isinstance(change, EnrollmentRange)
         for index in change.indexes
     }
+    find_signer = state.authority.find_signer
     missing = BitMap(i for i in nodes if change_log.has_devices(Holder(nodes[i], i)))
     for signed_body in find_bodies(missing) if missing else ():
         with suppress(ProtocolError):
             body = open_body(signed_body, state.authority.verify_signature)
-            if body.spec.index in missing and change_log.enrollments.is_on_chain(body):
+            if body.spec.index not in missing or not change_log.enrollments.is_on_chain(body):
+                continue
+            # A former authority's signature counts only for an enrollment that it has signed.
+            range_signer = find_signer(open_change, change_log.signed_changes[body.sequence])
+            if find_signer(open_body, signed_body) >= range_signer:
                 missing.remove(body.spec.index)
                 state.registry.enrollments[body.spec.index] = signed_body
     return [format_node_name(nodes[index]) for index in missing]

@@ -17,12 +17,13 @@ from pathlib import Path
 from msgspec import json
 from pyroaring import BitMap
 
-from meshfl.admin.registry import OperatorState
+from meshfl.admin.registry import OperatorState, OutdatedAuthorityError, read_authorities
 from meshfl.client.enrollments import MAX_QUERY_BYTES, EnrollmentSearch, poll_search
 from meshfl.client.node import CHANGES_PATH, NodeClient, NodeError
 from meshfl.client.routes import RouteFinder
 from meshfl.client.schema import CHANGE_PAGE_BYTES, ChangePage
 from meshfl.node import config as files
+from meshfl.node.authorities import AuthorityHistory
 from meshfl.node.credentials import hash_certificate
 from meshfl.protocol.index_gaps import encode_set
 
@@ -146,7 +147,8 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
     If `urls` has none, return one that a node of another region reaches.
     """
     urls = urls or [entry.api_url for entry in state.entries]
-    authority_hash = hash_certificate(state.authority.encode_certificate().decode())
+    history = read_authorities(state.state_directory)[0].history
+    authority_hash, *successor_hashes = map(hash_certificate, history.certificates)
     region, foreign_urls = state.registry.region.name, {}
 
     def reach_node(client: NodeClient) -> Gateway | None:
@@ -156,6 +158,8 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
             return None
         if head.authority_hash != authority_hash:
             return None
+        if head.successor_hashes != successor_hashes[: len(head.successor_hashes)]:
+            raise OutdatedAuthorityError
         foreign_urls[head.region] = client.url
         return Gateway(client, head) if head.region == region else None
 
@@ -167,13 +171,15 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
                 return gateways
     for own_region, url in foreign_urls.items():
         with _FINDER_LOCK:
-            finder = _get_route_finder(url, *_read_credentials(state), own_region)
+            finder = _get_route_finder(url, *_read_credentials(state), own_region, history)
         if reached := finder.send_request(region, lambda client: client.get_changes(0, limit=0)):
             return [Gateway(*reached)]
     return []
 
 
 @lru_cache(maxsize=GATEWAY_COUNT)
-def _get_route_finder(url: str, token: str, ca_file: Path, own_region: str) -> RouteFinder:
-    """The regions of one command share a search."""
+def _get_route_finder(
+    url: str, token: str, ca_file: Path, own_region: str, history: AuthorityHistory
+) -> RouteFinder:
+    """The regions of one command share a search, until `ca_file` follows another `history`."""
     return RouteFinder(NodeClient(url, token, ca_file), own_region)

@@ -6,10 +6,8 @@ Each function saves its signed changes in the registry. meshfl.admin.publishing 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, partial
-from itertools import count
 from pathlib import Path
 from typing import NamedTuple
-from urllib.parse import urlsplit
 
 import numpy as np
 from msgspec import msgpack
@@ -17,6 +15,7 @@ from msgspec.structs import replace
 
 from meshfl.admin.enrollment_bodies import list_placeholder_devices, list_single_changes
 from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph, find_separated_devices
+from meshfl.admin.new_sites import plan_new_sites
 from meshfl.admin.node_directories import write_node_directories
 from meshfl.admin.node_records import (
     add_node,
@@ -24,7 +23,6 @@ from meshfl.admin.node_records import (
     adjust_device_count,
     assign_new_directory,
     describe_new_node,
-    has_remote_api,
     move_node,
 )
 from meshfl.admin.ratings import Ratings, assign_ratings, get_ratings_path, write_ratings
@@ -34,11 +32,10 @@ from meshfl.admin.registry import (
     Registry,
     issue_certificate,
 )
-from meshfl.admin.sites import Site, plan_sites
 from meshfl.client.status import format_names
 from meshfl.errors import FieldError, InputError
 from meshfl.node import config as files
-from meshfl.node.addresses import parse_address
+from meshfl.node.authorities import write_history
 from meshfl.node.changes import (
     CertificateRevocation,
     Change,
@@ -149,7 +146,7 @@ def enroll_devices(
             raise FieldError(message, "address", device.address)
     if api_port and not new_addresses:
         raise InputError(message)
-    new_records = [add_node(state, site) for site in _plan_sites(state, new_addresses, api_port)]
+    new_records = [add_node(state, site) for site in plan_new_sites(state, new_addresses, api_port)]
     unused_records = iter(new_records)
     for device, spec in zip(devices, specs, strict=True):
         name = device.node_name
@@ -223,7 +220,7 @@ def replace_device(
         return None
     record.save_predecessor()
     if is_moved:
-        move_node(record, *_plan_sites(state, [address or entry.mesh_address], api_port, entry))
+        move_node(record, *plan_new_sites(state, [address or entry.mesh_address], api_port, entry))
     record.serial = state.registry.allocate_serial()
     mesh_address = record.entry.mesh_address
     new_address = None if mesh_address == entry.mesh_address else mesh_address
@@ -358,6 +355,8 @@ def renew_certificates(
     directories = [Path(record.entry.config).parent for record in records]
     for directory, record in zip(directories, records, strict=True):
         directory.mkdir(exist_ok=True)
+        if state.authority.history.successors:
+            write_history(state.authority.history, directory)
         write_file(
             directory / files.CERTIFICATE_FILE,
             issue_certificate(state.authority, record, validity_days, renewal_serial),
@@ -433,72 +432,6 @@ def _check_connectivity(
             f"this would leave {names} without a route to the rest of the mesh, so nothing was "
             "changed; add a route with `meshfl link add`, or pass --force to ignore this warning"
         )
-
-
-def _plan_sites(
-    state: OperatorState,
-    addresses: Sequence[str | None],
-    api_port: int | None,
-    replaced_entry: NodeEntry | None = None,
-) -> list[Site]:
-    """A node on the host of an earlier one shares its failure domain."""
-    if not addresses:
-        return []
-    nodes = state.registry.nodes
-    others = [record for record in nodes if record.entry != replaced_entry]
-    hosts = [address for address in addresses if address is not None]
-    if len(hosts) < len(addresses) and (
-        hosts or not all(parse_address(r.entry.mesh_address).is_loopback for r in others)
-    ):
-        message = "give each new node's mesh address (--address), or an existing node (--node)"
-        raise FieldError(message, "address", "")
-    remote_api = has_remote_api(state.registry)
-    sites = plan_sites(None if hosts else len(addresses), hosts or None, api_port, remote_api)
-    entries = [r.entry for r in others if r.entry.device_count] + state.list_foreign_entries()
-    owners = {entry.mesh_address: entry.name for entry in entries}
-    domains = {r.entry.mesh_address.rpartition(":")[0]: r.config.failure_domain for r in others}
-    new_domains = count(1 + max(record.config.failure_domain for record in nodes))
-    for number, site in enumerate(sites):
-        if (address := str(site.mesh_address)) in owners:
-            message = f"{address} is the mesh address of {owners[address]}; choose another"
-            raise FieldError(message, "address", hosts[number] if hosts else address)
-        host = address.rpartition(":")[0] if hosts else address
-        sites[number] = site._replace(failure_domain=domains.setdefault(host, next(new_domains)))
-    fleet_port = None if api_port else urlsplit((replaced_entry or nodes[0].entry).api_url).port
-    return _assign_api_ports(sites, addresses, entries, fleet_port)
-
-
-def _assign_api_ports(
-    sites: list[Site],
-    addresses: Sequence[str | None],
-    others: list[NodeEntry],
-    fleet_port: int | None,
-) -> list[Site]:
-    """Use `fleet_port` on each remote host on which it is free, and refuse a port of `others`."""
-    owners: dict[tuple[str, int | None], str] = {}
-    for entry in others:
-        host, mesh_port = parse_address(entry.mesh_address)
-        url = urlsplit(entry.api_url)
-        # Nodes on different loopback addresses can have their APIs on the same one.
-        api_host = url.hostname if parse_address(entry.mesh_address).is_loopback else None
-        owners[host, mesh_port] = owners[host, url.port] = entry.name
-        owners[api_host or host, url.port] = entry.name
-    used = {*owners, *(site.mesh_address for site in sites)}
-    used.update((site.mesh_address.host, site.api_address.port) for site in sites)
-    assigned = []
-    for site, address in zip(sites, addresses, strict=True):
-        host, port = site.mesh_address.host, site.api_address.port
-        # A port that is free on this machine says nothing about another one.
-        if fleet_port and not site.mesh_address.is_loopback and (host, fleet_port) not in used:
-            port = fleet_port
-            used.add((host, port))
-        api_host = site.api_address.host if site.mesh_address.is_loopback else host
-        for new_host, new_port in (site.mesh_address, (api_host, port)):
-            if owner := owners.get((new_host, new_port)):
-                message = f"{owner} uses port {new_port} of {new_host}; choose another port"
-                raise FieldError(message, "address", address or "")
-        assigned.append(site._replace(api_address=site.api_address._replace(port=port)))
-    return assigned
 
 
 def _check_directory_unused(directory: Path) -> None:

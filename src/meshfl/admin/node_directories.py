@@ -8,8 +8,9 @@ from pathlib import Path
 from joblib import Parallel, cpu_count, delayed
 from msgspec import msgpack
 
-from meshfl.admin.authority import decode_authority, encode_private_key
+from meshfl.admin.authority import decode_authorities, encode_private_key
 from meshfl.admin.registry import NodeRecord, OperatorState, write_node_directory
+from meshfl.node.authorities import AuthorityHistory
 from meshfl.node.changes import skip_verification
 from meshfl.node.config import (
     CHANGES_FILE,
@@ -43,10 +44,10 @@ def write_node_directories(
     `sign_keys` runs once the keys are set, and before the directories get the signed changes.
     """
     records: list[NodeRecord] = []
-    authority_pems = encode_private_key(state.authority.key), state.authority.encode_certificate()
+    authority = encode_private_key(state.authority.key), state.authority.history
     worker_count = min(cpu_count(), max(node_count // NODES_PER_TASK, 1))
     results = Parallel(worker_count, return_as="generator", batch_size=1)(
-        delayed(_run_task)(authority_pems, task) for task in _encode_tasks(iter(nodes), records)
+        delayed(_run_task)(*authority, task) for task in _encode_tasks(iter(nodes), records)
     )
     public_keys: list[bytes] = []
     for keys in results:
@@ -99,8 +100,8 @@ def _encode_tasks(
         yield msgpack.encode(task)
 
 
-def _run_task(authority_pems: tuple[bytes, bytes], task: bytes) -> list[bytes]:
-    authority = decode_authority(*authority_pems)
+def _run_task(key_pem: bytes, history: AuthorityHistory, task: bytes) -> list[bytes]:
+    [authority] = decode_authorities(key_pem, history)
     nodes = msgpack.decode(task, type=Task)
     first = nodes[0][1]
     epoch = build_epoch(0, build_first_roster(first.initial_device_count or 0, first.first_roster))

@@ -221,7 +221,7 @@ def _create_operator_directory(
     authority, directory = create_authority(fleet_id), state_directory / files.OPERATOR_DIRECTORY
     directory.mkdir(PRIVATE_DIRECTORY_MODE)
     write_file(directory / AUTHORITY_KEY_FILE, encode_private_key(authority.key), PRIVATE_FILE_MODE)
-    write_file(state_directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
+    write_file(state_directory / files.CA_CERTIFICATE_FILE, authority.history.encode_trusted())
     if len(regions) > 1:
         write_file(directory / REGION_LIST_FILE, json.encode(regions[0].region.names) + b"\n")
     return authority

@@ -24,7 +24,7 @@ from meshfl.admin.generations import (
 )
 from meshfl.admin.life_cycle import repeat_branch_revocations, revoke_missing_devices
 from meshfl.admin.registry import Generation, OperatorState, open_operator_state
-from meshfl.admin.replay import adopt_changes, discard_changes
+from meshfl.admin.replay import add_current_revocations, adopt_changes, discard_changes
 from meshfl.admin.resolution import issue_resolution, restore_routes
 from meshfl.admin.settings import write_changed_settings
 from meshfl.client.enrollments import post_bodies
@@ -33,7 +33,7 @@ from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.node.branch_revocations import decode_branch_revocation, list_branch_revocations
 from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
 from meshfl.node.enrollment_store import HOLDER_COUNT
-from meshfl.node.enrollments import open_body
+from meshfl.node.enrollments import open_body, sign_body
 
 KeptSide = Literal["local", "fleet"]
 
@@ -157,10 +157,8 @@ def catch_up_registry(
     if gateways:
         registry.adopt_edited_settings(gateways[0].head.shared_settings)
     for gateway in gateways:
-        revocations = list(map(decode_branch_revocation, gateway.head.branch_revocations))
-        for revocation in revocations:
-            open_change(revocation.signed_change, state.authority.verify_signature)
-        registry.add_branch_revocations(revocations)
+        revocations = map(decode_branch_revocation, gateway.head.branch_revocations)
+        add_current_revocations(state, revocations)
         common_count = gateway.count_common_changes(chain_hashes)
         while common_count < gateway.head.change_count and _repair_change(
             state, gateway, common_count
@@ -177,9 +175,7 @@ def catch_up_registry(
         elif ignores_conflicts:
             branch = gateway.download_changes(common_count)
             fork_hash = chain_hashes[common_count]
-            registry.add_branch_revocations(
-                list_branch_revocations(common_count, fork_hash, branch)
-            )
+            add_current_revocations(state, list_branch_revocations(common_count, fork_hash, branch))
         else:
             raise ChangeConflictError(
                 f"nothing was changed, because {gateway.client.url} has another change "
@@ -309,10 +305,13 @@ def _send_bodies(state: OperatorState, gateways: Sequence[Gateway]) -> bool:
     indexes = sorted(registry.enrollments.keys() & registry.unpublished_enrollments)
     if not indexes:
         return True
+    # A node's API accepts only the newest authority.
+    bodies = [open_body(registry.enrollments[index], skip_verification) for index in indexes]
+    signed = [sign_body(b, b.sequence, b.chain_hash, state.authority.sign_payload) for b in bodies]
     for gateway in gateways:
         if stored_count < HOLDER_COUNT:
             with suppress(NodeError):
-                post_bodies(gateway.client, [registry.enrollments[index] for index in indexes])
+                post_bodies(gateway.client, signed)
                 stored_count += 1
     if stored_count:
         registry.unpublished_enrollments = []

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from meshfl.admin.authority import (
     DEFAULT_VALIDITY_DAYS,
     Authority,
-    decode_authority,
+    decode_authorities,
     encode_private_key,
     encode_public_key,
     generate_key,
@@ -30,9 +30,10 @@ from meshfl.node.agreed_settings import (
     select_fixed_settings,
     select_shared_settings,
 )
+from meshfl.node.authorities import read_history
 from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.change_log import ChangeLog
-from meshfl.node.changes import get_term, open_change, skip_verification
+from meshfl.node.changes import AuthorityChange, get_term, open_change, skip_verification
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
 from meshfl.node.credentials import KEY_SERIAL_BITS
 from meshfl.node.enrollments import open_body
@@ -56,6 +57,14 @@ NODE_BLOCK_SIZE = 1_000_000
 MAX_NODE_COUNT = 2_000_000_000
 # A command publishes its regions in threads, and they share nodes.json.
 _NODE_LIST_LOCK = threading.Lock()
+
+
+class OutdatedAuthorityError(InputError):
+    def __init__(self) -> None:
+        super().__init__(
+            "this copy of the state directory lacks the key from the last `meshfl ca rotate`, so "
+            "nothing was changed; copy operator/ and ca.crt from the one that ran that command"
+        )
 
 
 class NodeRecord(Struct, kw_only=True):
@@ -127,6 +136,8 @@ class Registry(Struct, kw_only=True):
     region: Region = ONLY_REGION
     # The nodes that `init` created in all regions; 0 for the only region.
     fleet_node_count: int = 0
+    # The number of the newest authority for which a rotation has queued all nodes' certificates.
+    certified_authority: int = 0
 
     def get_node(self, number: int) -> NodeRecord:
         record = self.nodes[bisect_left(self.nodes, number, key=_get_node_number)]
@@ -193,6 +204,10 @@ class Registry(Struct, kw_only=True):
 
     def get_term(self) -> int:
         return get_term(self.changes)
+
+    def list_authority_changes(self) -> list[AuthorityChange]:
+        changes = (open_change(signed_change, skip_verification) for signed_change in self.changes)
+        return [change for change in changes if isinstance(change, AuthorityChange)]
 
     def build_change_log(self) -> ChangeLog:
         change_log = ChangeLog(skip_verification)
@@ -265,7 +280,9 @@ def write_node_directory(
     create_file(directory / files.KEY_FILE, encode_private_key(key), PRIVATE_FILE_MODE)
     create_file(directory / files.WRITE_TOKEN_FILE, generate_token(), PRIVATE_FILE_MODE)
     create_file(directory / files.CERTIFICATE_FILE, issue_certificate(authority, record))
-    create_file(directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
+    create_file(directory / files.CA_CERTIFICATE_FILE, authority.history.encode_trusted())
+    if authority.history.successors:
+        create_file(directory / files.AUTHORITIES_FILE, json.encode(authority.history))
     create_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))
     create_file(directory / files.CONFIG_FILE, files.encode_config(record.config))
     if record.ratings_kw:
@@ -344,28 +361,34 @@ def open_operator_state(state_directory: Path, region_name: str = "") -> Iterato
 
 def lock_operator_directory(state_directory: Path) -> AbstractContextManager[None]:
     # For a directory without the operator's keys, this raises the error that names them.
-    _read_authority(state_directory.absolute())
+    read_authorities(state_directory.absolute())
     return lock_directory(state_directory.absolute() / files.OPERATOR_DIRECTORY)
 
 
-def _read_authority(state_directory: Path) -> Authority:
-    certificate_pem = decode_file(state_directory / files.CA_CERTIFICATE_FILE, bytes)
-    key_path = state_directory / files.OPERATOR_DIRECTORY / AUTHORITY_KEY_FILE
-    return decode_file(key_path, lambda key_pem: decode_authority(key_pem, certificate_pem))
+def read_authorities(state_directory: Path) -> list[Authority]:
+    """Return those whose keys the operator has, the newest first."""
+    directory = state_directory / files.OPERATOR_DIRECTORY
+    history = read_history(directory, state_directory)
+    return decode_file(directory / AUTHORITY_KEY_FILE, lambda pem: decode_authorities(pem, history))
+
+
+def select_authority(state_directory: Path, registry: Registry) -> Authority:
+    """During a rotation, the former authority signs until the region's chain has its successor."""
+    authority, *former = read_authorities(state_directory)
+    if former:
+        introduced = {change.successor for change in registry.list_authority_changes()}
+        authority = authority if authority.history.successors[-1] in introduced else former[0]
+    return Authority(authority.key, authority.history, registry.region.name)
 
 
 def load_operator_state(state_directory: Path, region_name: str) -> OperatorState:
     """The caller holds `lock_operator_directory`."""
     state_directory = state_directory.absolute()
-    authority, registry = (
-        _read_authority(state_directory),
-        read_registry(state_directory, region_name),
-    )
+    registry = read_registry(state_directory, region_name)
     # A revocation must exceed the serial numbers that another copy has issued, of which only the
     # clock may tell.
     registry.last_serial = max(registry.last_serial, time.time_ns() // 1000)
     for record in registry.nodes:
         record.entry = record.entry.relocate(state_directory)
     _adopt_edited_config(registry)
-    authority = Authority(authority.key, authority.certificate, region_name)
-    return OperatorState(state_directory, authority, registry)
+    return OperatorState(state_directory, select_authority(state_directory, registry), registry)

@@ -37,6 +37,7 @@ HOLDER_COUNT = 2
 MAX_HOLDER_ATTEMPTS = 5
 # After this many nodes in a row that nobody took a certificate for, the mesh is down.
 MAX_FAILURE_COUNT = 16
+_NO_RESPONSE_STATUSES = None, HTTPStatus.BAD_GATEWAY, HTTPStatus.GATEWAY_TIMEOUT
 
 
 class Outcome(NamedTuple):
@@ -45,6 +46,8 @@ class Outcome(NamedTuple):
     problem: str = ""
     # Whether a neighbor holds the certificate for it.
     is_held: bool = False
+    # Whether the node runs, but has refused it or could not store it.
+    is_refused: bool = False
 
 
 def queue_certificates(state_directory: Path, paths: Iterable[Path]) -> None:
@@ -119,7 +122,7 @@ class _RegionDelivery:
             is_held = self._leave_with_neighbors(certificate, record)
             has_response = is_held or error.status == HTTPStatus.BAD_GATEWAY
             self._failure_count = 0 if has_response else self._failure_count + 1
-            return Outcome(name, error.cause, is_held)
+            return Outcome(name, error.cause, is_held, error.status not in _NO_RESPONSE_STATUSES)
         self._failure_count = 0
         # Another command may have renewed it again meanwhile.
         if _read_certificate(path) == certificate:

@@ -1,11 +1,12 @@
 """Makes a registry follow the signed changes that another copy of it has issued."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from meshfl.admin.authority import Authority
 from meshfl.admin.enrollment_bodies import (
     BodyFinder,
     MissingEnrollmentError,
@@ -24,13 +25,24 @@ from meshfl.admin.node_records import (
     has_remote_api,
     move_node,
 )
-from meshfl.admin.registry import NodeRecord, OperatorState
+from meshfl.admin.registry import (
+    NodeRecord,
+    OperatorState,
+    OutdatedAuthorityError,
+    read_authorities,
+)
 from meshfl.admin.sites import Site
-from meshfl.errors import ProtocolError
+from meshfl.errors import InputError, ProtocolError
 from meshfl.node.addresses import LOOPBACK_HOST, Address, parse_address
-from meshfl.node.branch_revocations import list_discarded_revocations
+from meshfl.node.branch_revocations import (
+    BranchRevocation,
+    decode_branch_revocation,
+    list_discarded_revocations,
+)
 from meshfl.node.changes import (
+    AuthorityChange,
     CertificateRevocation,
+    Change,
     DeviceRevocation,
     Enrollment,
     EnrollmentRange,
@@ -55,7 +67,7 @@ def adopt_changes(
     """
     registry, hosts = state.registry, state.registry.map_device_hosts()
     change_log = registry.build_change_log()
-    changes = [open_change(signed, state.authority.verify_signature) for signed in signed_changes]
+    changes = _open_changes(state, signed_changes)
     for change, signed_change in zip(changes, signed_changes, strict=True):
         if change.sequence != change_log.change_count or not change_log.add_change(signed_change):
             raise ProtocolError(f"signed change {change.sequence} does not follow its predecessor")
@@ -63,6 +75,10 @@ def adopt_changes(
         raise MissingEnrollmentError(names)
     for change, signed_change in zip(changes, signed_changes, strict=True):
         registry.changes.append(signed_change)
+        if isinstance(change, AuthorityChange):
+            registry.add_branch_revocations(
+                map(decode_branch_revocation, change.branch_revocations)
+            )
         encoded = getattr(change, "new_nodes", b"")
         new_nodes = msgpack.decode(encoded, type=dict[int, NewNode]) if encoded else {}
         bodies = list(list_bodies(registry, change)) if isinstance(change, EnrollmentRange) else []
@@ -74,9 +90,41 @@ def adopt_changes(
         registry.last_serial = max(registry.last_serial, getattr(change, "minimum_serial", 0))
 
 
+def _open_changes(state: OperatorState, signed_changes: Sequence[bytes]) -> list[Change]:
+    """Follow a rotation among them. A former authority may sign only what precedes that."""
+    newest, changes = read_authorities(state.state_directory)[0], []
+    newest = Authority(newest.key, newest.history, state.authority.region_name)
+    for signed_change in signed_changes:
+        changes.append(change := open_change(signed_change, newest.verify_signature))
+        if isinstance(change, AuthorityChange):
+            if newest.history.add_successor(change.successor) != newest.history:
+                raise OutdatedAuthorityError
+            if change.successor in newest.history.successors[-1:]:
+                state.authority = newest
+    for signed_change in signed_changes[-1:]:
+        open_change(signed_change, state.authority.verify_own_signature)
+    return changes
+
+
+def add_current_revocations(state: OperatorState, revocations: Iterable[BranchRevocation]) -> None:
+    """Verify and add those of another branch, unless a retired authority has signed them."""
+    find_signer, retired_count = (
+        state.authority.find_signer,
+        state.authority.history.retirement.count,
+    )
+    state.registry.add_branch_revocations(
+        r for r in revocations if find_signer(open_change, r.signed_change) >= retired_count
+    )
+
+
 def discard_changes(state: OperatorState, kept_count: int) -> list[Path]:
     """Undo all but the first `kept_count` changes. Return the node directories that they wrote."""
     registry, hosts = state.registry, state.registry.map_device_hosts()
+    if any(change.sequence >= kept_count for change in registry.list_authority_changes()):
+        raise InputError(
+            "that would discard a step of `meshfl ca rotate`, which no node can undo, so nothing "
+            "was changed; use --keep local"
+        )
     config_paths = {record.entry.config for record in registry.nodes}
     changes = list(list_single_changes(registry))
     specs = [change.spec for change in changes if isinstance(change, Enrollment)]

@@ -11,11 +11,11 @@ from pathlib import Path
 from msgspec import json, msgpack
 
 from meshfl.admin.registry import OperatorState, Registry
-from meshfl.admin.replay import adopt_changes
+from meshfl.admin.replay import add_current_revocations, adopt_changes
 from meshfl.archive import layout
 from meshfl.archive.chain_index import build_final_round_rows, read_final_rounds
 from meshfl.errors import InputError, StorageError
-from meshfl.node.branch_revocations import list_discarded_revocations
+from meshfl.node.branch_revocations import BranchRevocation, list_discarded_revocations
 from meshfl.node.changes import get_term, list_chain_hashes
 from meshfl.node.config import DATA_DIRECTORY
 from meshfl.node.storage.change_store import (
@@ -210,9 +210,10 @@ def adopt_surviving_changes(
             yield from read_stored_enrollments(store)
 
     registry, adopted = operator.registry, list(operator.registry.changes)
+    revocations: list[BranchRevocation] = []
     for survivor, store in open_state_stores(survivors):
         stored = read_stored_changes(store)
-        registry.add_branch_revocations(read_branch_revocations(store))
+        revocations += read_branch_revocations(store)
         count = min(len(stored), len(adopted))
         if stored[:count] == adopted[:count] or list_chain_hashes(
             stored[:count]
@@ -225,9 +226,10 @@ def adopt_surviving_changes(
                 "directory aside and convert it later with --rejoin"
             )
         else:
-            registry.add_branch_revocations(list_discarded_revocations(stored, adopted))
+            revocations += list_discarded_revocations(stored, adopted)
     if further := adopted[len(registry.changes) :]:
         adopt_changes(operator, further, find_bodies, allows_missing=allows_missing)
+    add_current_revocations(operator, revocations)
 
 
 def open_state_stores(survivors: Sequence[Survivor]) -> Iterator[tuple[Survivor, Store]]:

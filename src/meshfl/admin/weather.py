@@ -66,7 +66,7 @@ def publish_weather(
     directory, path = Path(state_directory), Path(path)
     first_region, *other_regions = list_region_names(directory)
     with open_operator_state(directory, first_region) as state:
-        infos, errors = _query_gateways(directory, urls)
+        infos, errors = query_gateways(directory, urls)
         issues = read_weather_file(path, _find_newest_forecast_times(list(infos.values())))
         registries = chain([state.registry], (read_registry(directory, n) for n in other_regions))
         device_zones, adjacent_regions, node_regions = set(), {}, dict[str, str]()
@@ -128,7 +128,7 @@ def select_new_issues(issues: Sequence[Issue], info: WeatherInfo) -> list[Issue]
     return later + earlier[::-1]
 
 
-def _query_gateways(
+def query_gateways(
     state_directory: Path, urls: Sequence[str]
 ) -> tuple[dict[NodeClient, WeatherInfo], list[NodeError]]:
     """Return the gateways, and an error for each URL or region that has none."""

@@ -32,6 +32,7 @@ COMMAND_NAMES = (
     "audit",
     "device",
     "link",
+    "ca",
     "fleet",
     "backup",
     "recover",

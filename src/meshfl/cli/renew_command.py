@@ -1,6 +1,7 @@
 """`meshfl device renew`."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -64,20 +65,24 @@ def run_renew(
     if paths and not any(change.gateways for change in regions):
         print("Copy each file into its node's directory, or deliver them later with --resume.")
         return
+    outcomes = collect_outcomes(deliver_pending(regions, nodes or (), is_direct=not urls))
+    report_outcomes(outcomes, len(outcomes))
+
+
+def collect_outcomes(deliveries: Iterable["Outcome"]) -> list["Outcome"]:
     outcomes = []
     with Console(stderr=True).status("Delivering certificates") as progress:
-        for outcome in deliver_pending(regions, nodes or (), is_direct=not urls):
+        for outcome in deliveries:
             outcomes.append(outcome)
             progress.update(f"Delivering certificates: {len(outcomes):,} nodes tried")
-    _report_outcomes(outcomes)
+    return outcomes
 
 
-def _report_outcomes(outcomes: list["Outcome"]) -> None:
+def report_outcomes(outcomes: list["Outcome"], node_count: int) -> None:
+    """Exit with EXIT_ERROR if a node has not confirmed its certificate."""
     unconfirmed = [outcome for outcome in outcomes if outcome.problem]
-    confirmed_count = len(outcomes) - len(unconfirmed)
-    print(
-        f"Nodes that have confirmed the new certificate: {confirmed_count:,} of {len(outcomes):,}."
-    )
+    confirmed_count = node_count - len(unconfirmed)
+    print(f"Nodes that have confirmed the new certificate: {confirmed_count:,} of {node_count:,}.")
     for outcome in unconfirmed:
         remark = "; a neighbor holds it, and passes it on at their next contact" * outcome.is_held
         print(f"{outcome.node} has not: {outcome.problem}{remark}")

@@ -402,6 +402,8 @@ class ChangePage(Struct, frozen=True):
     epoch: int = 0
     # Empty for the only region of a fleet.
     region: str = ""
+    # Those of the authorities after the first, whose hash is `authority_hash`.
+    successor_hashes: list[str] = []
 
 
 class ChangeReceipt(Struct, frozen=True):

@@ -5,6 +5,7 @@ import logging
 import secrets
 import time
 from collections.abc import Container, Iterable
+from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -23,6 +24,8 @@ from meshfl.node.changes import (
     LinkChange,
     PolicyChange,
     SingleChange,
+    open_change,
+    skip_verification,
     split_change,
 )
 from meshfl.node.config import (
@@ -31,7 +34,7 @@ from meshfl.node.config import (
     read_provisioning,
     read_provisioning_header,
 )
-from meshfl.node.credentials import Credentials, verify_authority_signature
+from meshfl.node.credentials import Credentials
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
@@ -90,6 +93,7 @@ class Node:
         )
         self.renewals = Renewals(self.credentials, stores.state, self.state_writer.submit_batch)
         self.transport.renewals = self.renewals
+        self.renewals.on_new_authority = self.transport.announce_certificate
         self.forecasting: Forecasting | None = None
         if workload_factory:
             workload = workload_factory(config.settings, specs)
@@ -178,8 +182,9 @@ class Node:
         if reason := self.transport.suspension and self.transport.suspension.get_reason():
             status = replace(status, state="paused", reason=reason, stale_reason=reason)
         certificate = self.credentials.certificate
-        if warning := certificate.describe_expiry():
-            if certificate.is_expired and status.state not in CURRENT_STATES:
+        if warning := self.credentials.describe_problem():
+            is_refused = certificate.is_expired or self.credentials.is_retired(certificate)
+            if is_refused and status.state not in CURRENT_STATES:
                 # The host's reason, such as a missing quorum, is only a consequence.
                 status = replace(status, reason=warning, stale_reason=warning)
             else:
@@ -208,8 +213,8 @@ class Node:
 
     def receive_change(self, signed_change: bytes) -> None:
         """Verify, forward and apply a change. It takes effect even if the disk is full."""
-        term, change = self.changes.term, self.changes.add_change(signed_change)
-        if change is None:
+        term, count = self.changes.term, self.changes.change_count
+        if (change := self.changes.add_change(signed_change)) is None:
             return
         logger.info("applying change %d (%s)", change.sequence, type(change).__name__)
         self.store_changes()
@@ -218,8 +223,12 @@ class Node:
         now = self.driver.get_time()
         if change.term > term:
             self._follow_new_term(now)
-        for single_change in split_change(change, self.config.name):
-            self._apply_change(single_change, now)
+        # Changes of a former authority have waited for this one.
+        waiting = range(count, change.sequence) if change.term == term else ()
+        earlier = (open_change(self.changes.signed_changes[n], skip_verification) for n in waiting)
+        for whole_change in chain(earlier, [change]):
+            for single_change in split_change(whole_change, self.config.name):
+                self._apply_change(single_change, now)
         self._update_incarnations(now)
 
     def describe_change_conflict(self) -> str | None:
@@ -427,9 +436,7 @@ class Node:
             incarnations=self.changes.incarnations,
             load_workload=self.forecasting.replace_workload if self.forecasting else None,
             run_trial=run_trial if self.forecasting else None,
-            verify_weather=lambda *signed: verify_authority_signature(
-                self.credentials.authority_pem.encode(), *signed
-            ),
+            verify_weather=self.credentials.verify_relayed_weather,
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,
         )

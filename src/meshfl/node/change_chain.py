@@ -5,23 +5,40 @@ never mixes such branches, and never leaves its own for another of the same *ter
 ends a conflict with a change of a higher term. A chain stages the other branch in memory, and
 adopts it in one step when that signed change arrives. Only revocations outlast their branch; see
 meshfl.node.branch_revocations.
+
+A change of a former authority is staged too, until one of the newest authority follows it. So a
+blank disk gets the whole history, and yet a former key can add nothing to it.
 """
 
 from collections.abc import Callable
+from typing import Protocol, TypeVar
 
+from meshfl.node.authorities import AuthorityHistory, OpenFunction, open_with_signer
 from meshfl.node.branch_revocations import (
     BranchRevocation,
     decode_branch_revocation,
     list_branch_revocations,
 )
 from meshfl.node.changes import (
+    AuthorityChange,
     Change,
     PolicyChange,
     SignedChanges,
     compute_chain_hash,
     issues_identity,
     open_change,
+    skip_verification,
 )
+
+T = TypeVar("T")
+
+
+class AuthorityTracker(Protocol):
+    authorities: AuthorityHistory
+
+    def find_signer(self, payload: bytes, signature: bytes) -> int: ...
+
+    def update_authorities(self, history: AuthorityHistory) -> None: ...
 
 
 class ChangeChain:
@@ -36,6 +53,8 @@ class ChangeChain:
         # The length of the chain up to its newest change that issues an identity.
         self.identity_count = 0
         self.verify_signature = verify_signature
+        # If set, it verifies what may be from a former authority.
+        self.tracker: AuthorityTracker | None = None
         # By the number of changes that each covers.
         self._hashes = [b""]
         # The staged changes follow the first `_fork_count` ones of the chain.
@@ -59,35 +78,56 @@ class ChangeChain:
         """Return the hash of the first `change_count` changes, or None if the chain is shorter."""
         return self._hashes[change_count] if change_count < len(self._hashes) else None
 
-    def add_change(self, signed_change: bytes) -> Change | None:
-        """Verify a change. Return it if it became the head, which it does at most once."""
-        change = open_change(signed_change, self.verify_signature)
+    def open_signed(self, open_item: OpenFunction[T], signed: bytes) -> tuple[T, int]:
+        """Verify a change or a body. Return it, and the number of rotations since its signature."""
+        if (tracker := self.tracker) is None:
+            return open_item(signed, self.verify_signature), 0
+        item, signer = open_with_signer(open_item, signed, tracker.find_signer)
+        return item, tracker.authorities.newest_number - signer
+
+    def add_change(self, signed_change: bytes, *, is_stored: bool = False) -> Change | None:
+        """Verify a change. Return it if it became the head, which it does at most once.
+
+        With `is_stored`, it is from the node's own files, so any authority may have signed it.
+        """
+        change, age = self.open_signed(open_change, signed_change)
+        if self.tracker and isinstance(change, AuthorityChange) and not age:
+            history = self.tracker.authorities.add_retirement(change.retirement)
+            self.tracker.update_authorities(history.add_successor(change.successor))
+        is_final = is_stored or not age
         sequence, staged_count = change.sequence, self._fork_count + len(self._staged_changes)
         if sequence == staged_count and _has_parent(change, self.staged_hash):
-            return self._stage_change(change, signed_change)
+            return self._stage_change(change, signed_change, is_final)
         parent_hash = self.get_hash(sequence)
         if not _has_parent(change, parent_hash):
             return None
-        if sequence == self.change_count:
+        if sequence == self.change_count and is_final:
             self._append_change(change, signed_change)
             return change
         if self._contains_change(sequence, signed_change):
             return None
         self._staged_changes, self._fork_count, self.staged_hash = [], sequence, parent_hash
-        return self._stage_change(change, signed_change)
+        return self._stage_change(change, signed_change, is_final)
 
     def is_conflicting(self, signed_change: bytes) -> bool:
         """Return whether the change is known to lie on another branch."""
-        sequence = open_change(signed_change, self.verify_signature).sequence
+        sequence = self.open_signed(open_change, signed_change)[0].sequence
         if sequence > self.change_count:
             return signed_change in self._staged_changes[-1:]
         return not self._contains_change(sequence, signed_change)
+
+    def receive_branch_revocation(self, revocation: BranchRevocation) -> None:
+        """Add that of a peer, unless a retired authority has signed it."""
+        age = self.open_signed(open_change, revocation.signed_change)[1]
+        history = self.tracker and self.tracker.authorities
+        if not history or history.newest_number - age >= history.retirement.count:
+            self.add_branch_revocation(revocation)
 
     def add_branch_revocation(self, revocation: BranchRevocation) -> None:
         """Verify and keep `revocation`, unless it is known."""
         if (key := revocation.compute_key()) in self.branch_revocations:
             return
-        open_change(revocation.signed_change, self.verify_signature)
+        self.open_signed(open_change, revocation.signed_change)
         self.branch_revocations[key] = revocation
         self.branch_digest ^= key
         if self._has_fork_point(revocation):
@@ -117,13 +157,21 @@ class ChangeChain:
         expected_hash = compute_chain_hash(self._hashes[sequence], signed_change)
         return self.get_hash(sequence + 1) == expected_hash
 
-    def _stage_change(self, change: Change, signed_change: bytes) -> Change | None:
+    def _stage_change(self, change: Change, signed_change: bytes, is_final: bool) -> Change | None:
         assert self.staged_hash is not None
         self._staged_changes.append(signed_change)
         self.staged_hash = compute_chain_hash(self.staged_hash, signed_change)
-        if change.term <= self.term:
+        is_extension = self._fork_count == self.change_count
+        if not (is_final and (is_extension or change.term > self.term)):
             return None
         staged_changes, self._staged_changes, self.staged_hash = self._staged_changes, [], None
+        if not is_extension:
+            self._discard_branch()
+        for staged in staged_changes:
+            self._append_change(open_change(staged, skip_verification), staged)
+        return change
+
+    def _discard_branch(self) -> None:
         self.share_revocations(self._fork_count)
         while len(self.signed_changes) > self._fork_count:
             self.signed_changes.pop()
@@ -131,18 +179,16 @@ class ChangeChain:
         self._apply_revocations_at_head()
         for sequence in range(self._fork_count):
             kept = self.signed_changes[sequence]
-            self._apply_change(open_change(kept, self.verify_signature), kept)
+            self._apply_change(self.open_signed(open_change, kept)[0], kept)
             self._apply_revocations_at_head()
-        for staged in staged_changes:
-            self._append_change(open_change(staged, self.verify_signature), staged)
-        return change
 
     def _append_change(self, change: Change, signed_change: bytes) -> None:
         self.signed_changes.append(signed_change)
         self._apply_change(change, signed_change)
         self._apply_revocations_at_head()
-        for encoded in change.branch_revocations if isinstance(change, PolicyChange) else ():
-            self.add_branch_revocation(decode_branch_revocation(encoded))
+        if isinstance(change, PolicyChange | AuthorityChange):
+            for encoded in change.branch_revocations:
+                self.add_branch_revocation(decode_branch_revocation(encoded))
 
     def _clear_state(self) -> None:
         """Undo all calls of `_apply_change`."""

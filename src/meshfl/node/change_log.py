@@ -84,8 +84,8 @@ class ChangeLog(ChangeChain):
         # Nodes of other regions, whose certificates grant the indexes of those.
         self.foreign_nodes: Container[str] = ()
 
-    def add_change(self, signed_change: bytes) -> Change | None:
-        term, change = self.term, super().add_change(signed_change)
+    def add_change(self, signed_change: bytes, *, is_stored: bool = False) -> Change | None:
+        term, change = self.term, super().add_change(signed_change, is_stored=is_stored)
         if self.term > term:
             self.enrollments.delete_obsolete(self.enrollments.indexes)
             for body in self.enrollments.named_bodies.values():

@@ -14,6 +14,7 @@ from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 from pyroaring import AbstractBitMap
 
 from meshfl.errors import ProtocolError
+from meshfl.node.authorities import Retirement, Successor
 from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.index_gaps import decode_set, encode_set
 from meshfl.protocol.policy import Directive, UnknownDirective
@@ -186,8 +187,18 @@ class PolicyChange(BaseChange, frozen=True, tag="policy"):
     incarnation: int = 0
 
 
+class AuthorityChange(BaseChange, frozen=True, tag="authority"):
+    """A step of a rotation. It takes effect on any branch; see meshfl.node.authorities."""
+
+    successor: Successor
+    retirement: Retirement
+    # As in PolicyChange, since no peer can pass on one that a retired authority has signed.
+    branch_revocations: tuple[bytes, ...] = ()
+
+
 SingleChange = (
     PolicyChange
+    | AuthorityChange
     | Enrollment
     | DeviceReset
     | DeviceRevocation

@@ -25,6 +25,8 @@ API_TOKEN_FILE = "api.token"
 METRICS_TOKEN_FILE = "metrics.token"
 # In a state directory and in each node directory.
 CA_CERTIFICATE_FILE = "ca.crt"
+# After a rotation, in the operator's directory and in each node directory.
+AUTHORITIES_FILE = "authorities.json"
 # In a node directory.
 CONFIG_FILE = "node.toml"
 PROVISIONING_FILE = "devices.msgpack"

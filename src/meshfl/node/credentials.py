@@ -1,18 +1,27 @@
 """A node's TLS contexts, and what a certificate says about a peer."""
 
+import base64
 import hashlib
 import logging
 import re
 import ssl
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from meshfl.errors import InputError, ProtocolError
-from meshfl.node.config import CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
+from meshfl.node.authorities import (
+    AuthorityHistory,
+    encode_certificates,
+    read_history,
+    write_history,
+)
+from meshfl.node.config import AUTHORITIES_FILE, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
 from meshfl.protocol.regions import bind_payload
+from meshfl.weather.signatures import decode_publication
 
 DEVICE_GRANT_PREFIX = "urn:meshfl:v1:devices:"
 # deploy/forecast_alerts.yml uses the same period.
@@ -33,6 +42,8 @@ class NodeCertificate:
     devices: range
     expiry_unix_seconds: float
     der_bytes: bytes
+    # The certificates in DER through which it was verified.
+    verified_chain: tuple[bytes, ...] = ()
 
     @property
     def key_serial(self) -> int:
@@ -79,16 +90,19 @@ def parse_device_grant(alternative_names: Iterable[str]) -> range:
 def parse_certificate(connection: ssl.SSLObject) -> NodeCertificate:
     """Return the peer's certificate after the handshake of `connection`."""
     fields: dict[str, Any] = connection.getpeercert() or {}
+    # Python 3.13 makes this method public.
+    chain = connection._sslobj.get_verified_chain()  # type: ignore[attr-defined]
     return NodeCertificate(
         name=dict(fields["subject"][0])["commonName"],
         serial=int(fields["serialNumber"], 16),
         devices=parse_device_grant(value for _, value in fields.get("subjectAltName", ())),
         expiry_unix_seconds=ssl.cert_time_to_seconds(fields["notAfter"]),
         der_bytes=connection.getpeercert(binary_form=True) or b"",
+        verified_chain=tuple(ssl.PEM_cert_to_DER_cert(item.public_bytes()) for item in chain[1:]),
     )
 
 
-def decode_certificate(der_bytes: bytes) -> NodeCertificate:
+def decode_certificate(der_bytes: bytes, verified_chain: tuple[bytes, ...] = ()) -> NodeCertificate:
     """The fleet's authority must have issued it to a node."""
     from cryptography import x509
 
@@ -101,40 +115,26 @@ def decode_certificate(der_bytes: bytes) -> NodeCertificate:
         devices=parse_device_grant(names.get_values_for_type(x509.UniformResourceIdentifier)),
         expiry_unix_seconds=certificate.not_valid_after_utc.timestamp(),
         der_bytes=der_bytes,
+        verified_chain=verified_chain,
     )
 
 
-def hash_certificate(certificate_pem: str) -> str:
-    """Identify the first certificate of a file, whatever its line ends."""
-    return hashlib.sha256("".join(certificate_pem.split("-----")[2].split()).encode()).hexdigest()
-
-
-def verify_authority_signature(authority_pem: bytes, payload: bytes, signature: bytes) -> None:
-    """Raise ProtocolError unless the fleet's authority signed `payload`."""
-    # Imported here because most nodes never see a signed change.
-    from cryptography import exceptions, x509
-    from cryptography.hazmat.primitives import hashes
-    from cryptography.hazmat.primitives.asymmetric import ec
-
-    key = x509.load_pem_x509_certificate(authority_pem).public_key()
-    assert isinstance(key, ec.EllipticCurvePublicKey)
-    try:
-        key.verify(signature, payload, ec.ECDSA(hashes.SHA256()))
-    except exceptions.InvalidSignature:
-        raise ProtocolError("the signature is not from this fleet's authority") from None
+def hash_certificate(der_bytes: bytes) -> str:
+    return hashlib.sha256(base64.b64encode(der_bytes)).hexdigest()
 
 
 class Credentials:
-    """The key and certificates of a node directory. They trust the fleet's authority alone."""
+    """The key and certificates of a node directory. They trust only the fleet's authorities."""
 
     def __init__(self, directory: Path, region_name: str = "") -> None:
         self.directory, self._region_name = directory, region_name
         self.renewal_callbacks: list[Callable[[], None]] = []
-        # Whether a handshake completes with an expired peer, which the transport then refuses.
+        # Whether a handshake completes with an expired or retired certificate, which the transport
+        # then refuses.
         self.accepts_expired_peers = False
         self._logged_warning: str | None = None
         try:
-            self.authority_pem = (directory / CA_CERTIFICATE_FILE).read_text()
+            self.authorities = read_history(directory)
             self._certificate_pem = (directory / CERTIFICATE_FILE).read_bytes()
             self.dial_context = self._build_mutual_context(ssl.PROTOCOL_TLS_CLIENT)
             self.accept_context = self._build_mutual_context(ssl.PROTOCOL_TLS_SERVER)
@@ -142,15 +142,15 @@ class Credentials:
             self.api_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             self._load_chain(self.api_context)
             self.certificate = self._verify_own_certificate()
-        except (OSError, ValueError) as error:
+        except (OSError, ValueError, InputError) as error:
             raise InputError(
                 f"cannot use {CERTIFICATE_FILE}, {KEY_FILE} and {CA_CERTIFICATE_FILE} in "
                 f"{directory}: {error}; restore them"
             ) from None
 
     def log_expiry(self) -> None:
-        """Log each new warning about the certificate's expiry once."""
-        previous, self._logged_warning = self._logged_warning, self.certificate.describe_expiry()
+        """Log each new warning about the certificate once."""
+        previous, self._logged_warning = self._logged_warning, self.describe_problem()
         if self._logged_warning not in (None, previous):
             logger.warning("%s", self._logged_warning)
 
@@ -164,7 +164,14 @@ class Credentials:
             return
         self._certificate_pem = certificate_pem
         try:
-            renewed = Credentials(self.directory).certificate
+            stored = Credentials(self.directory)
+            renewed, history = stored.certificate, stored.authorities
+            if history != self.authorities and self.authorities.is_extended_by(history):
+                self._load_authorities(history)
+            if not history.is_extended_by(self.authorities):
+                raise InputError("its authority is not this node's; restart the node to use it")
+            if self.is_retired(renewed):
+                raise InputError("it is from a retired authority")
             if renewed.name != self.certificate.name:
                 raise InputError(f"it is the certificate of {renewed.name}")
             if renewed.is_expired and not self.certificate.is_expired:
@@ -174,9 +181,8 @@ class Credentials:
             return
         for context in (self.dial_context, self.accept_context, self.api_context):
             self._load_chain(context)
-        for callback in self.renewal_callbacks:
-            callback()
         self.certificate = renewed
+        self._run_callbacks()
         logger.info("loaded the certificate with serial number %d", renewed.serial)
 
     def accept_expired_peers(self, is_accepted: bool) -> None:
@@ -184,30 +190,75 @@ class Credentials:
             self.accepts_expired_peers = is_accepted
             for context in (self.dial_context, self.accept_context):
                 context.verify_flags ^= VERIFY_NO_CHECK_TIME
-            for callback in self.renewal_callbacks:
-                callback()
+            self._run_callbacks()
+
+    def update_authorities(self, history: AuthorityHistory) -> None:
+        """Follow and store an extension of `authorities`. It takes effect even on a full disk."""
+        if history == self.authorities:
+            return
+        try:
+            write_history(history, self.directory)
+        except OSError as error:
+            logger.error("cannot write %s: %s", self.directory / AUTHORITIES_FILE, error.strerror)
+        self._load_authorities(history)
+
+    def is_retired(self, certificate: NodeCertificate) -> bool:
+        """Return whether only a retired authority vouches for the `certificate` of a handshake."""
+        history = self.authorities
+        return history.find_issuer(certificate.verified_chain) < history.retirement.count
+
+    def describe_problem(self) -> str | None:
+        """Return a warning about the node's own certificate."""
+        if self.is_retired(self.certificate):
+            return (
+                "the node's certificate is from a retired authority, so peers refuse it; run "
+                "`meshfl device renew`"
+            )
+        return self.certificate.describe_expiry()
 
     def verify_certificate(self, der_bytes: bytes) -> NodeCertificate:
-        """Raise ProtocolError unless the fleet's authority issued it to a node."""
-        from cryptography import exceptions, x509
+        """Raise ProtocolError unless the newest authority issued it to a node."""
+        from cryptography.x509 import ExtensionNotFound
 
-        authority = x509.load_pem_x509_certificate(self.authority_pem.encode())
-        try:
-            x509.load_der_x509_certificate(der_bytes).verify_directly_issued_by(authority)
-            return decode_certificate(der_bytes)
-        except (
-            ValueError,
-            TypeError,
-            x509.InvalidVersion,
-            x509.ExtensionNotFound,
-            exceptions.InvalidSignature,
-            exceptions.UnsupportedAlgorithm,
-        ):
-            raise ProtocolError("this is no certificate of a node of this fleet") from None
+        if self.authorities.has_issued(der_bytes):
+            with suppress(ValueError, ExtensionNotFound):
+                return decode_certificate(der_bytes, (self.authorities.certificates[-1],))
+        raise ProtocolError("this is no certificate of a node from this fleet's newest authority")
+
+    def find_signer(self, payload: bytes, signature: bytes) -> int:
+        return self.authorities.find_signer(bind_payload(self._region_name, payload), signature)
 
     def verify_signature(self, payload: bytes, signature: bytes) -> None:
-        payload = bind_payload(self._region_name, payload)
-        verify_authority_signature(self.authority_pem.encode(), payload, signature)
+        """Raise ProtocolError unless the newest authority signed `payload` for this region."""
+        self.authorities.verify_signature(bind_payload(self._region_name, payload), signature)
+
+    def verify_relayed_weather(self, payload: bytes, signature: bytes) -> None:
+        """A peer may still pass on what a retired authority had published before its retirement."""
+        retirement = self.authorities.retirement
+        if self.authorities.find_signer(payload, signature) < retirement.count and (
+            decode_publication(payload) > retirement.last_publication
+        ):
+            raise ProtocolError("the weather is from a retired authority")
+
+    def _load_authorities(self, history: AuthorityHistory) -> None:
+        self.authorities = history
+        for context in (self.dial_context, self.accept_context):
+            self._load_trust_anchors(context)
+        self._run_callbacks()
+        counts = history.newest_number, history.retirement.count
+        logger.info("following authority %d; the first %d are retired", *counts)
+
+    def _run_callbacks(self) -> None:
+        for callback in self.renewal_callbacks:
+            callback()
+
+    def _load_trust_anchors(self, context: ssl.SSLContext) -> None:
+        """OpenSSL sends these along, so a peer that has missed a rotation can verify this node.
+
+        It cannot remove one, so the transport refuses the certificates of a retired authority.
+        """
+        anchors = [self.authorities.first_certificate, *self.authorities.endorsements]
+        context.load_verify_locations(cadata=encode_certificates(anchors))
 
     def _load_chain(self, context: ssl.SSLContext) -> None:
         context.load_cert_chain(self.directory / CERTIFICATE_FILE, self.directory / KEY_FILE)
@@ -218,7 +269,9 @@ class Credentials:
         # The transport compares node names instead, so that an address may be a proxy's.
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
-        context.load_verify_locations(cadata=self.authority_pem)
+        # A successor stays valid after the first authority has expired.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        self._load_trust_anchors(context)
         self._load_chain(context)
         return context
 

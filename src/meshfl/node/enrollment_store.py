@@ -12,8 +12,9 @@ from typing import Annotated, NamedTuple, Protocol
 from msgspec import Meta, msgpack
 from pyroaring import AbstractBitMap, BitMap
 
+from meshfl.errors import ProtocolError
 from meshfl.node.change_chain import ChangeChain
-from meshfl.node.changes import skip_verification
+from meshfl.node.changes import open_change, skip_verification
 from meshfl.node.enrollments import EnrollmentBody, open_body
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.protocol.wire import Count, WireStruct
@@ -104,7 +105,12 @@ class EnrollmentStore:
 
         The node's own body starts a list if it has none.
         """
-        body = open_body(signed_body, self.chain.verify_signature)
+        body, age = self.chain.open_signed(open_body, signed_body)
+        if age and self.is_on_chain(body):
+            # A former authority's signature counts only for an enrollment that it has signed.
+            signed_range = self.chain.signed_changes[body.sequence]
+            if age > self.chain.open_signed(open_change, signed_range)[1]:
+                raise ProtocolError("the body of an enrollment is from a former authority")
         if body.node == self.own.node and not holder_list.holders:
             holder_list = HolderList((self.own,))
         index = body.spec.index

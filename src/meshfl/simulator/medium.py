@@ -10,7 +10,7 @@ from random import Random
 from typing import NamedTuple
 
 from meshfl.host.host import Host
-from meshfl.node.transport.field import (
+from meshfl.node.transport.field_peer import (
     ACKNOWLEDGMENT_SECONDS,
     DIAL_DEMAND_SECONDS,
     UNANSWERED_SECONDS,

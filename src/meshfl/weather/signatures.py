@@ -35,6 +35,12 @@ def encode_gateway_grant(publication: int, node_name: str) -> bytes:
     return b"meshfl weather gateway v1\n" + msgpack.encode((publication, node_name))
 
 
+def decode_publication(payload: bytes) -> int:
+    """Return the publication in any payload of this module."""
+    value = msgpack.decode(payload.partition(b"\n")[2])
+    return int(value if isinstance(value, int) else value[0])
+
+
 def _encode_issue(issue: Issue, publication: int) -> bytes:
     return b"meshfl weather issue v1\n" + msgpack.encode((publication, issue))
 

@@ -13,6 +13,7 @@ from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH
 from meshfl.errors import InputError, StorageError
 from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.assembly import Node
+from meshfl.node.changes import open_change
 from meshfl.node.credentials import hash_certificate
 from meshfl.node.http.requests import BodyReader, build_json, decode_body, parse_query
 
@@ -44,12 +45,13 @@ class ChangeHandlers:
                 break
         parent_hash = changes.get_hash(query.start)
         revocations = () if query.start else changes.branch_revocations.values()
-        config = self._node.config
+        config, history = self._node.config, self._node.credentials.authorities
         roster = self._node.host.newest_epoch.roster
         revoked_count = changes.revoked_devices.intersection_cardinality(roster)
         page = schema.ChangePage(
             fleet_id=config.settings.fleet_id,
-            authority_hash=hash_certificate(self._node.credentials.authority_pem),
+            authority_hash=hash_certificate(history.first_certificate),
+            successor_hashes=list(map(hash_certificate, history.certificates[1:])),
             term=changes.term,
             change_count=changes.change_count,
             conflict=self._node.describe_change_conflict(),
@@ -77,6 +79,8 @@ class ChangeHandlers:
             has_conflict = self._node.changes.is_conflicting(signed_change)
             await self._node.driver.request_gate.wait_for_turn()
         if has_conflict:
+            # For a change of a former authority, this raises the error that says so.
+            open_change(signed_changes[-1], self._node.credentials.verify_signature)
             raise InputError(
                 "another change has that sequence number, because another copy of the state "
                 "directory issued it; run `meshfl device publish`"

@@ -18,7 +18,7 @@ from meshfl.client.weather import (
 from meshfl.errors import InputError, StorageError
 from meshfl.node.assembly import Node
 from meshfl.node.http.requests import BodyReader, build_json, decode_body
-from meshfl.weather.signatures import encode_gateway_grant
+from meshfl.weather.signatures import encode_gateway_grant, verify_issue
 from meshfl.weather.wire.messages import Announcement, SignedIssue
 
 if TYPE_CHECKING:
@@ -53,7 +53,12 @@ class WeatherHandlers:
         async with self._body_reader.read_body(request) as body:
             issues, announcement = self._decode_page(decode_body(body, WeatherPage, "a page"))
             for start in range(0, len(issues), ISSUES_PER_TURN):
-                store.add_posted_issues(issues[start : start + ISSUES_PER_TURN])
+                turn_issues = issues[start : start + ISSUES_PER_TURN]
+                # The store also accepts the former authorities, for the weather of peers.
+                if node.credentials.authorities.successors:
+                    for issue in turn_issues:
+                        verify_issue(issue, node.credentials.authorities.verify_signature)
+                store.add_posted_issues(turn_issues)
                 await node.driver.request_gate.wait_for_turn()
         if announcement:
             store.complete_publication(announcement)
@@ -70,7 +75,7 @@ class WeatherHandlers:
         except (MsgspecError, UnicodeDecodeError) as error:
             raise InputError(f"the weather is malformed: {error}") from None
         payload = encode_gateway_grant(announcement.publication, self._node.config.name)
-        self._node.host.weather.verify_signature(payload, page.grant)
+        self._node.credentials.authorities.verify_signature(payload, page.grant)
         return issues, announcement
 
     def _get_store(self) -> "WeatherStore":

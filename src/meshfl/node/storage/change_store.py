@@ -88,12 +88,14 @@ class ChangeStore:
             credentials.certificate.devices,
             StoredEnrollments(self._store, self._unstored),
         )
-        return ChangeLog(credentials.verify_signature, node, self, devices, rows)
+        change_log = ChangeLog(credentials.verify_signature, node, self, devices, rows)
+        change_log.tracker = credentials
+        return change_log
 
     def load_chain(self, chain: ChangeLog, config_path: Path) -> None:
         """Fill the empty `chain`, which uses this store. Raise ProtocolError for a bad change."""
         for signed_change in self.load_changes(config_path):
-            chain.add_change(signed_change)
+            chain.add_change(signed_change, is_stored=True)
         for revocation in read_branch_revocations(self._store):
             chain.add_branch_revocation(revocation)
         for key, row in self._store.scan_prefix(ENROLLMENT_KEY_PREFIX):

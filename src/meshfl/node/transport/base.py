@@ -118,6 +118,10 @@ class Transport(ABC):
         """Contact each peer now, although no frame waits for it."""
 
     @abstractmethod
+    def announce_certificate(self) -> None:
+        """Send the node's certificate on its sessions, so that they outlast a retirement."""
+
+    @abstractmethod
     def _close_outdated_links(self) -> None:
         """Stop using each link whose level is below that of this node."""
 
@@ -217,17 +221,21 @@ class Transport(ABC):
         else:
             logger.log(level, "cannot reach %s at %s: %s", name, address, str(error) or "no answer")
 
-    def _find_renewal(self, certificate: NodeCertificate) -> bytes | None:
+    def _list_renewals(self, certificate: NodeCertificate) -> list[bytes]:
         """A renewal cannot undo a revocation, but a revoked peer gets none anyway."""
         if self.renewals is None or self._changes.is_revoked(certificate):
-            return None
-        return self.renewals.find_renewal(certificate)
+            return []
+        return self.renewals.list_renewals(certificate)
 
     def _check_identity(self, certificate: NodeCertificate, dialed_name: str | None) -> None:
         if dialed_name not in (None, certificate.name):
             raise ProtocolError(f"{certificate.name} answered at the address of {dialed_name}")
         if certificate.name == self._config.name:
             raise ProtocolError("the peer has this node's own name")
+        if self._credentials.is_retired(certificate):
+            raise ProtocolError(
+                f"the certificate of {certificate.name} is from a retired authority"
+            )
         if self._changes.is_revoked(certificate):
             self._revoked_peer_times[certificate.name] = time.monotonic()
             raise ProtocolError(f"the certificate of {certificate.name} is revoked")

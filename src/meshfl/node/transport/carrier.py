@@ -79,10 +79,7 @@ class Carrier(ABC):
 
     def _load_context(self) -> None:
         self.context = build_context(
-            self._credentials.directory,
-            self._protocol_names,
-            is_datagram=self.is_datagram,
-            accepts_expired=self._credentials.accepts_expired_peers,
+            self._credentials, self._protocol_names, is_datagram=self.is_datagram
         )
 
     @abstractmethod

@@ -354,7 +354,7 @@ class ChangeExchange(Generic[PeerKey]):
         if len(peer.revocation_bytes) > MAX_FRAME_BYTES:
             raise ProtocolError(f"a revocation exceeds {MAX_FRAME_BYTES} bytes")
         if not chunk.is_truncated:
-            self.chain.add_branch_revocation(decode_branch_revocation(peer.revocation_bytes))
+            self.chain.receive_branch_revocation(decode_branch_revocation(peer.revocation_bytes))
             peer.revocation_count, peer.revocation_bytes = peer.revocation_count + 1, b""
 
     def _plan_first_request(self, peer: PeerState) -> Request | None:

@@ -37,7 +37,7 @@ class FrameKind(IntEnum):
     REVOKED = 7
     # A frame of meshfl.host.border_router.
     BORDER = 8
-    # A later certificate of the receiver's key; see meshfl.node.renewals.
+    # A later authority, or a later certificate of either end; see meshfl.node.renewals.
     RENEWAL = 9
 
 

@@ -14,14 +14,11 @@ can name the difference. A session with a node of another region carries only BO
 import asyncio
 import hashlib
 import logging
-import math
 import socket
 import time
 from collections import deque
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
-from functools import partial
 from itertools import filterfalse
 from typing import Any, NamedTuple
 
@@ -51,6 +48,7 @@ from meshfl.node.transport.compatibility import NodeLevels, build_own_levels, de
 from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.dtls_carrier import DtlsCarrier
 from meshfl.node.transport.duplicates import DuplicateDetector
+from meshfl.node.transport.field_peer import Peer
 from meshfl.node.transport.field_records import RecordKind, decode_record, encode_record
 from meshfl.node.transport.tls_carrier import TlsCarrier
 from meshfl.protocol import levels
@@ -60,67 +58,11 @@ from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, WIRE_FORMAT_VERSION
 SESSIONS_PER_PEER = 2
 # Authenticated nodes that are no neighbors yet, and may bring the change that enrolls them.
 MAX_UNLISTED_PEER_COUNT = 8
-# Datagrams that wait for a handshake: more than the link layer's window.
-MAX_HELD_RECORD_COUNT = 8
 # A datagram after a longer gap is a retransmission of the link layer, and replaces the held ones.
 RETRANSMISSION_GAP_SECONDS = 2.0
-# A silent peer is dialed for this long after the newest datagram for it, which gives a lone probe
-# of a dead neighbor two attempts.
-DIAL_DEMAND_SECONDS = 3.0
-# A datagram within this time of the peer's last record may be an acknowledgment, which gets no
-# answer. Any later one does.
-ACKNOWLEDGMENT_SECONDS = 1.0
-# A peer that owes an answer for this long is dialed again, before the link layer gives up after
-# about 10 s. Less would add handshakes on a radio whose queue is merely long.
-UNANSWERED_SECONDS = 5.0
-# A peer that sent no valid record after this many handshakes probably refuses this node. Further
-# dials wait, since each refusal would otherwise cause the next handshake at once.
-MAX_FAILED_DIAL_COUNT = 2
-REFUSAL_BACKOFF_SECONDS = 10.0
 LAG_INTERVAL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
-
-
-@dataclass(eq=False)
-class Peer:
-    name: str
-    # Established sessions, oldest first.
-    sessions: list[Session] = field(default_factory=list)
-    held_records: deque[bytes] = field(default_factory=partial(deque, maxlen=MAX_HELD_RECORD_COUNT))
-    held_time: float = -math.inf
-    # Answered dials since the peer's last valid record.
-    dial_count: int = 0
-    dialer: asyncio.Task[None] | None = None
-    host_check: asyncio.Task[None] | None = None
-    # When a session was last requested without a held record, such as after a host mismatch.
-    mismatch_time: float = -math.inf
-    # When the newest session that this node dialed was established.
-    dialed_session_time: float = -math.inf
-    receive_time: float = -math.inf
-    # When the oldest datagram that awaits an answer was sent.
-    request_time: float = math.inf
-
-    def record_answer(self) -> None:
-        self.receive_time, self.request_time = time.monotonic(), math.inf
-
-    def record_request(self) -> None:
-        if (now := time.monotonic()) - self.receive_time > ACKNOWLEDGMENT_SECONDS:
-            self.request_time = min(self.request_time, now)
-
-    def is_unanswered(self) -> bool:
-        return time.monotonic() - self.request_time > UNANSWERED_SECONDS
-
-    def has_recent_dial(self) -> bool:
-        """Return whether a dial of the peer may be its host check of this node's own dial."""
-        age_seconds = time.monotonic() - self.dialed_session_time
-        return age_seconds < REFUSAL_BACKOFF_SECONDS + HANDSHAKE_TIMEOUT_SECONDS and any(
-            session.dialed_name is not None for session in self.sessions
-        )
-
-    def needs_session(self) -> bool:
-        demand_time = max(self.held_time if self.held_records else -math.inf, self.mismatch_time)
-        return time.monotonic() - demand_time < DIAL_DEMAND_SECONDS
 
 
 class _Terms(NamedTuple):
@@ -186,7 +128,7 @@ class FieldTransport(Transport):
         try:
             while True:
                 await self._measure_loop_lag(LAG_INTERVAL_SECONDS)
-                self._close_expired_sessions()
+                self._close_invalid_sessions()
         finally:
             if not was_revoked:
                 await self._pass_on_own_revocation()
@@ -222,6 +164,7 @@ class FieldTransport(Transport):
         self.change_driver.schedule_messages()
 
     def apply_access_rules(self) -> None:
+        self._close_invalid_sessions()
         previous_addresses = self._addresses
         self._addresses = self._get_addresses()
         for peer in list(self._peers.values()):
@@ -241,11 +184,17 @@ class FieldTransport(Transport):
         for peer in map(self._get_peer, self._addresses):
             self._request_session(peer)
 
+    def announce_certificate(self) -> None:
+        assert self.renewals is not None
+        record = encode_record(RecordKind.RENEWAL, 0, self.renewals.encode_own_certificate())
+        for session in self._list_sessions():
+            self._send_control_record(session, record)
+
     def admit_session(self, session: Session) -> None:
         link_level = self._get_link_level(session)
         if link_level and self._changes.is_revoked(session.certificate):
             self._send_control_record(session, encode_record(RecordKind.REVOKED, 0))
-        if renewal := self._find_renewal(session.certificate):
+        for renewal in self._list_renewals(session.certificate):
             self._send_control_record(session, encode_record(RecordKind.RENEWAL, 0, renewal))
         try:
             self._check_identity(session.certificate, session.dialed_name)
@@ -287,7 +236,7 @@ class FieldTransport(Transport):
         try:
             kind, change_count, payload = decode_record(record)
             if kind == RecordKind.RENEWAL and self.renewals:
-                self.renewals.receive_certificate(payload)
+                session.certificate = self.renewals.receive_renewal(payload, session.certificate)
                 return
             if name in self._border_peers:
                 if session in (peer := self._get_peer(name)).sessions:
@@ -362,12 +311,18 @@ class FieldTransport(Transport):
             session.close()
         del self._peers[peer.name]
 
-    def _close_expired_sessions(self) -> None:
+    def _list_sessions(self) -> list[Session]:
+        return [session for peer in self._peers.values() for session in peer.sessions]
+
+    def _close_invalid_sessions(self) -> None:
         """The next datagram starts a handshake, which succeeds if the peer has renewed."""
-        for session in [session for peer in self._peers.values() for session in peer.sessions]:
-            if session.certificate.is_expired:
-                name = session.certificate.name
-                logger.info("closing a session with %s: its certificate has expired", name)
+        for session in self._list_sessions():
+            certificate = session.certificate
+            if certificate.is_expired or self._credentials.is_retired(certificate):
+                cause = "has expired" if certificate.is_expired else "is from a retired authority"
+                logger.info(
+                    "closing a session with %s: its certificate %s", certificate.name, cause
+                )
                 session.close()
 
     def _hold_record(self, peer: Peer, record: bytes) -> None:
@@ -388,8 +343,7 @@ class FieldTransport(Transport):
 
     async def _dial_peer(self, peer: Peer, address: str) -> None:
         await self._is_listening.wait()
-        if peer.dial_count >= MAX_FAILED_DIAL_COUNT:
-            await asyncio.sleep(REFUSAL_BACKOFF_SECONDS)
+        await peer.wait_after_refusals()
         target = parse_address(address)
         while True:
             try:
@@ -463,7 +417,7 @@ class FieldTransport(Transport):
 
     def _close_outdated_links(self) -> None:
         """A session may precede the peer's upgrade, so only a new handshake names a cause."""
-        for session in [session for peer in self._peers.values() for session in peer.sessions]:
+        for session in self._list_sessions():
             if self._get_link_level(session) < self._level:
                 session.close()
 

@@ -21,7 +21,7 @@ class RecordKind(IntEnum):
     REVOKED = 4
     # A frame of meshfl.host.border_router.
     BORDER = 5
-    # A later certificate of the receiver's key; see meshfl.node.renewals.
+    # A later authority, or a later certificate of either end; see meshfl.node.renewals.
     RENEWAL = 6
 
 

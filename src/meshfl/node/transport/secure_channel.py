@@ -2,16 +2,21 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from pathlib import Path
 from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
-from OpenSSL import SSL
+from cryptography.x509 import load_der_x509_certificate
+from OpenSSL import SSL, crypto
 
 from meshfl.errors import InputError, ProtocolError
-from meshfl.node.config import CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
-from meshfl.node.credentials import VERIFY_NO_CHECK_TIME, NodeCertificate, decode_certificate
+from meshfl.node.config import KEY_FILE
+from meshfl.node.credentials import (
+    VERIFY_NO_CHECK_TIME,
+    Credentials,
+    NodeCertificate,
+    decode_certificate,
+)
 
 # OpenSSL's constants that pyOpenSSL does not name.
 DTLS_1_3_VERSION = 0xFEFC
@@ -22,13 +27,9 @@ READ_SIZE_BYTES = 1 << 16
 
 
 def build_context(
-    directory: Path,
-    protocol_names: Sequence[bytes],
-    *,
-    is_datagram: bool,
-    accepts_expired: bool = False,
+    credentials: Credentials, protocol_names: Sequence[bytes], *, is_datagram: bool
 ) -> SSL.Context:
-    """Use the keys in `directory`, and offer `protocol_names` through ALPN, the preferred first."""
+    """Offer `protocol_names` through ALPN, the preferred first."""
 
     def select_protocol(connection: SSL.Connection, offered_names: list[bytes]) -> Any:
         return next(
@@ -43,12 +44,10 @@ def build_context(
             f"{SSL.OpenSSL_version(SSL.OPENSSL_VERSION).decode()} lacks DTLS 1.3; "
             "install the cryptography package from its wheel, which includes OpenSSL 4.1"
         ) from None
-    context.use_certificate_file(directory / CERTIFICATE_FILE)
-    context.use_privatekey_file(directory / KEY_FILE)
-    context.load_verify_locations(directory / CA_CERTIFICATE_FILE)
+    context.use_certificate(load_der_x509_certificate(credentials.certificate.der_bytes))
+    context.use_privatekey_file(credentials.directory / KEY_FILE)
+    _load_authorities(context, credentials)
     context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
-    if accepts_expired and (trust_store := context.get_cert_store()):
-        trust_store.set_flags(VERIFY_NO_CHECK_TIME)
     context.set_alpn_protos(list(protocol_names))
     context.set_alpn_select_callback(select_protocol)
     # Fast without AES instructions, which small processors lack.
@@ -59,6 +58,20 @@ def build_context(
     context.set_options(SSL.OP_NO_QUERY_MTU | SSL.OP_NO_TICKET)
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     return context
+
+
+def _load_authorities(context: SSL.Context, credentials: Credentials) -> None:
+    """Endorsements lengthen each handshake, so they are sent only while a peer may need them."""
+    history, trust_store = credentials.authorities, context.get_cert_store()
+    assert trust_store is not None
+    first_number = 0 if credentials.accepts_expired_peers else history.retirement.count
+    for certificate in history.certificates[first_number:]:
+        trust_store.add_cert(crypto.load_certificate(crypto.FILETYPE_ASN1, certificate))
+    issuer_number = history.find_issuer(credentials.certificate.verified_chain)
+    for endorsement in reversed(history.endorsements[first_number:issuer_number]):
+        context.add_extra_chain_cert(load_der_x509_certificate(endorsement))
+    if credentials.accepts_expired_peers:
+        trust_store.set_flags(VERIFY_NO_CHECK_TIME)
 
 
 class SecureChannel:
@@ -93,9 +106,9 @@ class SecureChannel:
         return True
 
     def read_peer_certificate(self) -> NodeCertificate:
-        certificate = self._connection.get_peer_certificate(as_cryptography=True)
-        assert certificate is not None
-        return decode_certificate(certificate.public_bytes(Encoding.DER))
+        chain = self._connection.get_verified_chain(as_cryptography=True) or []
+        certificate, *issuers = (item.public_bytes(Encoding.DER) for item in chain)
+        return decode_certificate(certificate, tuple(issuers))
 
     def take_output(self) -> bytes:
         with suppress(SSL.WantReadError):

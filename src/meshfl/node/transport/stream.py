@@ -179,6 +179,11 @@ class StreamTransport(Transport):
         for link in self._links.values():
             link.redial.set()
 
+    def announce_certificate(self) -> None:
+        assert self.renewals is not None
+        for connection in list(self._connections):
+            connection.send_frame(FrameKind.RENEWAL, self.renewals.encode_own_certificate())
+
     def _close_outdated_links(self) -> None:
         """The greetings of the next connections name the cause at both ends."""
         for connection in list(self._connections):
@@ -189,7 +194,7 @@ class StreamTransport(Transport):
         self._apply_blocks(connection)
         if self._changes.is_revoked(connection.certificate):
             connection.send_frame(FrameKind.REVOKED)
-        if renewal := self._find_renewal(connection.certificate):
+        for renewal in self._list_renewals(connection.certificate):
             connection.send_frame(FrameKind.RENEWAL, renewal)
         self._check_identity(connection.certificate, connection.dialed_name)
         self._connections.add(connection)
@@ -203,8 +208,9 @@ class StreamTransport(Transport):
 
     def receive_frame(self, connection: Connection, kind: FrameKind, payload: bytes) -> None:
         link = self._get_link(connection.certificate.name)
-        if kind == FrameKind.RENEWAL and self.renewals:
-            self.renewals.receive_certificate(payload)
+        if kind == FrameKind.RENEWAL:
+            if renewals := self.renewals:
+                connection.certificate = renewals.receive_renewal(payload, connection.certificate)
         elif link.name in self._border_peers:
             self._receive_border_frame(link.name, payload if kind == FrameKind.BORDER else None)
         elif connection in self._revoked_connections:
@@ -438,5 +444,7 @@ class StreamTransport(Transport):
                     self._abort_silent_connection(connection)
                 elif connection.certificate.is_expired:
                     connection.abort("the certificate of its handshake has expired")
+                elif self._credentials.is_retired(connection.certificate):
+                    connection.abort("its certificate is from a retired authority")
                 elif connection.dialed_name or tick % TICKS_PER_KEEPALIVE == 0:
                     connection.send_frame(FrameKind.KEEPALIVE)
