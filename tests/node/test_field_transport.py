@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from meshfl.admin.life_cycle import NewDevice, enroll_devices, replace_device
 from meshfl.admin.registry import issue_certificate, open_operator_state
 from meshfl.node.addresses import allocate_ports, parse_address
+from meshfl.node.authorities import AuthorityHistory, Successor, read_history, write_history
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
 from meshfl.node.credentials import Credentials
@@ -323,8 +324,10 @@ def test_damaged_and_replayed_datagrams_change_nothing(fleet):
 @pytest.mark.parametrize("is_dialer", [True, False])
 def test_certificate_of_another_fleet_is_refused(fleet, create_fleet, caplog, carrier, is_dialer):
     other_fleet = create_fleet(3, 3)
-    with (other_fleet.get_directory(1) / "ca.crt").open("ab") as file:
-        file.write((fleet.state / "ca.crt").read_bytes())
+    # The foreign node trusts both fleets, so that only the member refuses.
+    own, trusted = (read_history(f.state).first_certificate for f in (other_fleet, fleet))
+    history = AuthorityHistory(own, (Successor(trusted, trusted),))
+    write_history(history, other_fleet.get_directory(1))
 
     async def run_scenario():
         member = Endpoint(
