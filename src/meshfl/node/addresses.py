@@ -117,9 +117,11 @@ def allocate_ports(port_count: int, reserved_ports: Container[int] = ()) -> list
 
 
 def _is_port_free(port: int) -> bool:
-    with socket.socket() as probe:
-        try:
-            probe.bind((LOOPBACK_HOST, port))
-        except OSError:
-            return False
+    """A `dtls` node binds its mesh port on UDP."""
+    for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+        with socket.socket(type=kind) as probe:
+            try:
+                probe.bind((LOOPBACK_HOST, port))
+            except OSError:
+                return False
     return True
