@@ -143,12 +143,13 @@ def test_the_salvage_of_a_corrupt_store_keeps_its_candidates():
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="treated as a store of release 0.4")
 def test_a_salvaged_version_names_no_false_holder():
     versions = [build_version(1)]
     open_archive(store := build_unindexed_store(versions))
     # A corrupt store lost the row of holders, and is indexed again.
     holders_key = layout.SAVED_PREFIX + layout.build_version_name(*versions[0].key)
     store.write_batch({holders_key: None, layout.INDEX_PREFIX: None})
-    (salvaged,) = read_rounds(open_archive(store), c1=[1])
-    assert set(salvaged.witnesses) <= set(versions[0].witnesses)
+    for repaired in (MemoryStore(layout.select_complete_versions(store.take_snapshot())), store):
+        (salvaged,) = read_rounds(open_archive(repaired), c1=[1])
+        assert set(salvaged.witnesses) <= set(versions[0].witnesses)
+        assert salvaged.model == versions[0].model

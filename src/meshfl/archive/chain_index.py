@@ -73,7 +73,12 @@ class ChainIndex:
         self._unwritten_rows[_CHAIN_PREFIX + cluster_id.encode()] = row
 
     def _index_store(self, store: Store, device_id: str) -> None:
-        """Replace an earlier index. Up to release 0.4, a version could lack its holders."""
+        """Replace an earlier index. Up to release 0.4, a version could lack its holders.
+
+        A version that lacks them at a later indexing has lost them, so they stay unknown.
+        """
+        if is_first := store.read_value(layout.SAVED_PREFIX) is None:
+            self._unwritten_rows[layout.SAVED_PREFIX] = _INDEX_FORMAT
         for key, _ in store.scan_prefix(layout.INDEX_PREFIX):
             if not key.startswith(_FINAL_ROUND_PREFIX):
                 self._unwritten_rows[key] = None
@@ -85,7 +90,7 @@ class ChainIndex:
                 if layout.read_model(store, stored.version.model_hash) is None:
                     continue
                 self._insert_version(stored.version)
-                if not stored.witnesses:
+                if is_first and not stored.witnesses:
                     named = store.read_value(layout.NAMED_PREFIX + name)
                     holders = named or layout.encode_witnesses((device_id,))
                     self._unwritten_rows[layout.SAVED_PREFIX + name] = holders

@@ -10,6 +10,7 @@ host/model/<hash>           a saved version's model; never deleted
 host/version/<number><id>   a saved version; never deleted
 host/loss/<number><id>      that version's validation loss, if it has one
 host/saved/<number><id>     that version's holders
+host/saved/                 marks a store whose versions of releases up to 0.4 have got holders
 host/named/<number><id>     further holders, which only releases up to 0.4 wrote
 host/links/<index>          what a device knows of its field links; see meshfl.host.link_hints
 host/index/...              see meshfl.archive.chain_index
@@ -71,7 +72,7 @@ MAX_VERSION_NAME = b"\xff"
 
 class StoredVersion(Struct, frozen=True):
     version: Version
-    # Empty only until a node has opened a store of release 0.4 or earlier.
+    # Empty if a corruption lost them, or until a node has opened a store of release 0.4 or earlier.
     witnesses: tuple[str, ...]
     validation_loss: float | None = None
 
@@ -173,6 +174,8 @@ def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
     """
     kept_prefixes = MODEL_PREFIX, _CANDIDATE_PREFIX
     selected = {key: value for key, value in rows.items() if key.startswith(kept_prefixes)}
+    if SAVED_PREFIX in rows:
+        selected[SAVED_PREFIX] = rows[SAVED_PREFIX]
     for key, value in rows.items():
         if key.startswith(_VERSION_PREFIX) and (
             MODEL_PREFIX + msgpack.decode(value, type=Version).model_hash in rows
