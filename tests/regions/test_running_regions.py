@@ -221,6 +221,20 @@ def test_fleet_start_starts_the_regions_that_wait(create_towns):
     fleet.wait_for_new_version(3, 4, 5, 6)
 
 
+@pytest.mark.parametrize("has_gateway", [False, True])
+def test_fleet_set_names_a_region_that_lacks_a_quorum(create_towns, has_gateway):
+    fleet = create_towns([3, 3], 6, [((0, 0), (1, 0))])
+    fleet.start_all()
+    survivor, *others = fleet.list_nodes("b")
+    fleet.kill_nodes(*others)
+    wait_until(lambda: "quorum" in (fleet.get_client(survivor).list_devices()[0].reason or ""))
+    options = ["--url", fleet.get_entry(0).api_url] * has_gateway
+    output = fleet.run_command("fleet", "set", "gossip_steps=2", "--wait", 5, *options)
+    [line] = [line for line in output.splitlines() if line.startswith("region 'b'")]
+    assert "not yet in effect" in line and "quorum" in line
+    assert "In effect in all regions" not in output
+
+
 def test_report_reads_the_archives_of_all_regions_in_parallel(tmp_path, monkeypatch):
     monkeypatch.setattr("meshfl.checker.files.MIN_PARALLEL_BYTES", 0)
     fleet, _ = write_towns(tmp_path / "fleet", [6, 4])

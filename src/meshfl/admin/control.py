@@ -17,7 +17,7 @@ from meshfl.admin.settings import (
 )
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeError
-from meshfl.client.regions import RegionLoop, join_fleets
+from meshfl.client.regions import RegionLoop, describe_regions, join_fleets
 from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import build_first_roster
@@ -59,6 +59,8 @@ class ControlArguments(TypedDict, total=False):
     wait_seconds: float
     # Default: all regions, or that of the cluster. The result joins their epochs.
     region: str | None
+    # Gets one line for each named region in which the change is not in effect after the wait.
+    report_pending: Callable[[str], None]
 
 
 def set_settings(
@@ -259,6 +261,7 @@ def _issue_directive(
     urls: Sequence[str] = (),
     wait_seconds: float = DEFAULT_WAIT_SECONDS,
     region: str | None = None,
+    report_pending: Callable[[str], None] = lambda line: None,
 ) -> FleetInfo | None:
     """Nothing is signed unless a node responds, so that no forgotten directive applies later.
 
@@ -304,6 +307,8 @@ def _issue_directive(
         if fleet := _wait_for_directive(change, client, directive, deadline - time.monotonic()):
             note_settings(fleet.changed_settings)
             check_epoch(fleet)
+        elif name:
+            report_pending(f"{describe_regions([name])}: {_describe_delay(change)}")
         return fleet
 
     with open_regional_changes(state_directory, urls) as changes:
@@ -316,6 +321,16 @@ def _issue_directive(
     loop.check_errors()
     fleets = [fleet for fleet in results if fleet]
     return join_fleets(fleets) if fleets and len(fleets) == len(results) else None
+
+
+def _describe_delay(change: "FleetChange") -> str:
+    """Return the commonest reason for which the devices of a gateway have paused."""
+    for gateway in change.gateways:
+        with suppress(NodeError):
+            groups = [g for g in gateway.client.get_summary().groups if g.state != "training"]
+            if group := max(groups, key=lambda group: group.device_count, default=None):
+                return f"not yet in effect: {group.reason or group.state}"
+    return "not yet in effect"
 
 
 def _wait_for_directive(

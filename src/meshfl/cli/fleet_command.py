@@ -1,7 +1,7 @@
 """`meshfl fleet`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -10,6 +10,9 @@ from meshfl.cli.client_options import RegionOption
 from meshfl.cli.operator_options import StateOption, UrlOption
 from meshfl.client.regions import describe_regions
 from meshfl.client.schema import FleetInfo
+
+if TYPE_CHECKING:
+    from meshfl.admin.control import ControlArguments
 
 app = typer.Typer(
     no_args_is_help=True, help="Change the settings, models and weather of a running fleet."
@@ -41,9 +44,7 @@ def run_set(
     from meshfl.admin import control
 
     values = parse_assignments(assignments)
-    _report_outcome(
-        control.set_settings(state, values, urls=urls or (), wait_seconds=wait, region=region)
-    )
+    _report_outcome(control.set_settings(state, values, **_build_arguments(urls, wait, region)))
 
 
 @app.command("freeze", help="Keep the present models until `resume`.")
@@ -60,9 +61,7 @@ def run_freeze_or_resume(
 
     is_frozen = context.info_name == "freeze"
     _report_outcome(
-        control.set_frozen(
-            state, is_frozen, cluster_id, urls=urls or (), wait_seconds=wait, region=region
-        )
+        control.set_frozen(state, is_frozen, cluster_id, **_build_arguments(urls, wait, region))
     )
 
 
@@ -79,7 +78,7 @@ def run_rollback(
     from meshfl.admin import control
 
     fleet = control.roll_back_cluster(
-        state, cluster_id, version, urls=urls or (), wait_seconds=wait, region=region
+        state, cluster_id, version, **_build_arguments(urls, wait, region)
     )
     _report_outcome(fleet)
     if fleet and not any(c.frozen for c in fleet.clusters if c.cluster_id == cluster_id):
@@ -97,9 +96,7 @@ def run_activate(
     """Raise the protocol level once enough devices have it. No node can be downgraded then."""
     from meshfl.admin import control
 
-    _report_outcome(
-        control.activate_level(state, level, urls=urls or (), wait_seconds=wait, region=region)
-    )
+    _report_outcome(control.activate_level(state, level, **_build_arguments(urls, wait, region)))
 
 
 @app.command("start")
@@ -118,9 +115,7 @@ def run_start(
     from meshfl.admin.device_files import read_device_ids
 
     device_ids = read_device_ids(installed)
-    _report_outcome(
-        control.start_fleet(state, device_ids, urls=urls or (), wait_seconds=wait, region=region)
-    )
+    _report_outcome(control.start_fleet(state, device_ids, **_build_arguments(urls, wait, region)))
 
 
 @app.command("weather")
@@ -161,6 +156,10 @@ def run_weather(
             warnings.append(f"{problem} {format_names(list(map(repr, zones)))}")
     for warning in warnings:
         typer.echo(f"warning: {warning}", err=True)
+
+
+def _build_arguments(urls: list[str] | None, wait: float, region: str | None) -> "ControlArguments":
+    return {"urls": urls or (), "wait_seconds": wait, "region": region, "report_pending": print}
 
 
 def _report_outcome(fleet: FleetInfo | None) -> None:
