@@ -155,8 +155,20 @@ def test_a_fleet_of_one_region_does_not_pretend_to_create_another(create_towns):
     path, neighbor_id = fleet.directory / "new.csv", fleet.towns[0][0]
     with pytest.raises(InputError, match="has no region 'b'"):
         fleet.run_command("device", "enroll", "new", "--neighbors", neighbor_id, "--region", "b")
+    path.write_text(f"device_id,neighbors,region\nnew,{neighbor_id},a\nother,new,b")
+    with pytest.raises(InputError, match=r"line 3.*only `meshfl init` creates regions"):
+        fleet.run_command("device", "enroll", "--from", path)
     path.write_text(f"device_id,neighbors,region\nnew,{neighbor_id},b")
     assert "the column region is unused" in fleet.run_command("device", "enroll", "--from", path)
+
+
+def test_a_file_that_names_a_new_region_is_refused_and_changes_nothing(create_towns):
+    fleet = create_towns([4, 4], 2)
+    path, files = fleet.directory / "new.csv", read_operator_files(fleet)
+    path.write_text(f"device_id,neighbors,region\nnew,{fleet.towns[0][0]},a\nother,new,c")
+    with pytest.raises(InputError, match=r"line 3.*no region 'c'.*`meshfl init` creates regions"):
+        fleet.run_command("device", "enroll", "--from", path)
+    assert read_operator_files(fleet) == files
 
 
 def test_regions_that_save_at_the_same_time_keep_the_node_list_whole(create_towns):

@@ -24,11 +24,18 @@ from meshfl.admin.life_cycle import FleetIndex, NewDevice
 from meshfl.admin.mesh_graph import build_mesh_graph
 from meshfl.admin.regional_changes import RegionalChanges
 from meshfl.admin.registry import OperatorState
+from meshfl.client.regions import describe_regions
 from meshfl.client.status import format_names
 from meshfl.errors import FieldError
 from meshfl.node.config import NodeEntry, is_provisioned, read_node_list
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.readings.identifiers import map_spellings, normalize_identifier
+
+# Each node's files list all regions, and the count of regions fixes their blocks of node numbers.
+_NEW_REGION_ADVICE = (
+    "only `meshfl init` creates regions, so nothing was changed; enroll these devices in an "
+    "existing region, or give them a fleet of their own"
+)
 
 
 class LinkOutcome(NamedTuple):
@@ -53,6 +60,10 @@ def enroll_devices(
     """Return the entry of each device's node. A neighbor in another region gets a border link."""
     if not any(changes.region_names):
         # `init` leaves the only region unnamed, whatever the column `region` says.
+        names = list(dict.fromkeys(normalize_identifier(d.region) for d in devices if d.region))
+        if len(names) > 1:
+            message = f"the file names {describe_regions(names[:2])}, but the fleet has only one"
+            raise FieldError(f"{message}; {_NEW_REGION_ADVICE}", "region", names[1])
         return life_cycle.enroll_devices(changes.open_region(""), devices, api_port)
     regions = _choose_regions(changes, devices)
     new_devices: dict[str, list[NewDevice]] = defaultdict(list)
@@ -139,7 +150,7 @@ def _resolve_region(changes: RegionalChanges, name: str | None) -> str | None:
         return None
     if (resolved := normalize_identifier(name)) not in changes.region_names:
         names = format_names(list(map(repr, changes.region_names)))
-        message = f"the fleet has no region {name!r}, and only `init` creates one; it has {names}"
+        message = f"the fleet has no region {name!r}, only {names}; {_NEW_REGION_ADVICE}"
         raise FieldError(message, "region", name)
     return resolved
 
