@@ -4,6 +4,7 @@ import shutil
 import signal
 import ssl
 import threading
+from contextlib import closing
 from unittest.mock import patch
 
 import pytest
@@ -16,7 +17,7 @@ from meshfl.client.node import NodeError
 from meshfl.node.credentials import Credentials
 from meshfl.node.http.mesh_queries import POLL_SECONDS
 from tests.operations.test_change_conflicts import copy_state, run_device_command
-from tests.support.commands import run_command
+from tests.support.commands import BackgroundCommand, run_command
 from tests.support.network import renew_certificate
 from tests.support.waiting import wait_until
 
@@ -60,6 +61,27 @@ def test_a_node_that_was_down_gets_its_certificate_after_its_expiry(create_fleet
     result = run_renew(fleet, state, "--resume")
     assert result.exit_code == 0 and "1 of 1" in result.output
     assert "0 of 0" in run_renew(fleet, state, "--resume").output
+    fleet.check_histories()
+
+
+def test_a_renewal_is_resumed_after_the_command_and_its_gateway_are_killed(create_fleet):
+    fleet = create_fleet(5, 5, "uniform", "dtls")
+    fleet.start_all()
+    state = copy_state(fleet)
+    # The delivery to this node cannot end before the kill.
+    fleet.processes[4].send_signal(signal.SIGSTOP)
+    arguments = "device", "renew", "--state", state, "--url", fleet.get_entry(0).api_url
+    with closing(BackgroundCommand(fleet.directory / "renew.log", *arguments)):
+        wait_until(lambda: "loaded the certificate" in fleet.read_log(0))
+    fleet.kill_nodes(0, 4)
+    assert (state / "operator/renewals/node-4.crt").exists()
+    for node in (0, 4):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(*range(5))
+    assert run_renew(fleet, state, "--resume").exit_code == 0
+    for node in range(5):
+        certificate = (fleet.get_directory(node) / "node.crt").read_text()
+        assert certificate == (state / f"node-{node}/node.crt").read_text()
     fleet.check_histories()
 
 
