@@ -13,7 +13,8 @@ from meshfl.admin.authority import (
     generate_key,
 )
 from meshfl.errors import ProtocolError
-from meshfl.node.authorities import Retirement, Successor, write_history
+from meshfl.node.authorities import Retirement, Successor
+from meshfl.node.authority_files import write_history
 from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import (

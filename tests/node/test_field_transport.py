@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from meshfl.admin.life_cycle import NewDevice, enroll_devices, replace_device
 from meshfl.admin.registry import issue_certificate, open_operator_state
 from meshfl.node.addresses import allocate_ports, parse_address
-from meshfl.node.authorities import AuthorityHistory, Successor, read_history, write_history
+from meshfl.node.authorities import AuthorityHistory, Successor
+from meshfl.node.authority_files import read_history, write_history
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
 from meshfl.node.credentials import Credentials

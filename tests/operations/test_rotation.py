@@ -15,7 +15,7 @@ from meshfl.client.enrollments import post_bodies
 from meshfl.client.node import CHANGES_PATH, NodeError
 from meshfl.client.weather import ISSUES_PATH, WeatherPage
 from meshfl.errors import InputError, MeshflError
-from meshfl.node.authorities import read_history
+from meshfl.node.authority_files import read_history
 from meshfl.node.changes import AuthorityChange
 from meshfl.node.config import read_node_list
 from meshfl.node.credentials import Credentials

@@ -35,7 +35,7 @@ from meshfl.admin.registry import (
 from meshfl.client.status import format_names
 from meshfl.errors import FieldError, InputError
 from meshfl.node import config as files
-from meshfl.node.authorities import write_history
+from meshfl.node.authority_files import write_history
 from meshfl.node.changes import (
     CertificateRevocation,
     Change,

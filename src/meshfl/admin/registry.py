@@ -30,7 +30,7 @@ from meshfl.node.agreed_settings import (
     select_fixed_settings,
     select_shared_settings,
 )
-from meshfl.node.authorities import read_history
+from meshfl.node.authority_files import read_history
 from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import AuthorityChange, get_term, open_change, skip_verification

@@ -32,7 +32,8 @@ from meshfl.admin.renewal_delivery import queue_certificates
 from meshfl.admin.weather import query_gateways
 from meshfl.client.regions import describe_regions
 from meshfl.errors import InputError, MeshflError
-from meshfl.node.authorities import AuthorityHistory, Retirement, write_history
+from meshfl.node.authorities import AuthorityHistory, Retirement
+from meshfl.node.authority_files import write_history
 from meshfl.node.changes import AuthorityChange
 from meshfl.node.config import OPERATOR_DIRECTORY
 from meshfl.storage.files import PRIVATE_FILE_MODE, sync_directory, write_file

@@ -8,15 +8,12 @@ branch of the signed changes and to no data directory, so it outlasts both.
 
 import ssl
 from collections.abc import Callable
-from pathlib import Path
 from typing import TypeVar
 
-from msgspec import Struct, json
+from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.errors import ProtocolError
-from meshfl.node.config import AUTHORITIES_FILE, CA_CERTIFICATE_FILE, decode_file
-from meshfl.storage.files import sync_directory, write_file
 
 T = TypeVar("T")
 # Takes a signed item and the function that verifies a signature, as `open_change` does.
@@ -38,7 +35,7 @@ class Retirement(Struct, frozen=True):
 
 
 class AuthorityHistory(Struct, frozen=True):
-    """Content of AUTHORITIES_FILE. The first authority has number 0."""
+    """The first authority has number 0."""
 
     first_certificate: bytes
     successors: tuple[Successor, ...] = ()
@@ -57,7 +54,7 @@ class AuthorityHistory(Struct, frozen=True):
         return len(self.successors)
 
     def encode_trusted(self) -> bytes:
-        """Return the content of CA_CERTIFICATE_FILE, the newest authority first."""
+        """Return the content of ca.crt, the newest authority first."""
         return encode_certificates(self.certificates[self.retirement.count :][::-1]).encode()
 
     def find_issuer(self, verified_chain: tuple[bytes, ...]) -> int:
@@ -125,31 +122,6 @@ def open_with_signer(
 
 def encode_certificates(certificates: list[bytes]) -> str:
     return "".join(map(ssl.DER_cert_to_PEM_cert, certificates))
-
-
-def read_history(directory: Path, certificate_directory: Path | None = None) -> AuthorityHistory:
-    """Before the first rotation there is only CA_CERTIFICATE_FILE, by default in `directory`."""
-    if (path := directory / AUTHORITIES_FILE).exists():
-        return decode_file(path, json.Decoder(AuthorityHistory).decode)
-    path = (certificate_directory or directory) / CA_CERTIFICATE_FILE
-    return decode_file(path, _decode_only_authority)
-
-
-def write_history(
-    history: AuthorityHistory, directory: Path, certificate_directory: Path | None = None
-) -> None:
-    """CA_CERTIFICATE_FILE is then only for clients of the API, so it is written last."""
-    write_file(directory / AUTHORITIES_FILE, json.encode(history) + b"\n")
-    sync_directory(directory)
-    write_file((certificate_directory or directory) / CA_CERTIFICATE_FILE, history.encode_trusted())
-    sync_directory(certificate_directory or directory)
-
-
-def _decode_only_authority(content: bytes) -> AuthorityHistory:
-    text = content.decode()
-    start = text.find(ssl.PEM_HEADER)
-    stop = text.find(ssl.PEM_FOOTER) + len(ssl.PEM_FOOTER)
-    return AuthorityHistory(ssl.PEM_cert_to_DER_cert(text[start:stop]))
 
 
 def _is_authority(certificate: bytes) -> bool:

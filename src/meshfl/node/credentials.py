@@ -13,12 +13,8 @@ from pathlib import Path
 from typing import Any
 
 from meshfl.errors import InputError, ProtocolError
-from meshfl.node.authorities import (
-    AuthorityHistory,
-    encode_certificates,
-    read_history,
-    write_history,
-)
+from meshfl.node.authorities import AuthorityHistory, encode_certificates
+from meshfl.node.authority_files import read_history, write_history
 from meshfl.node.config import AUTHORITIES_FILE, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
 from meshfl.protocol.regions import bind_payload
 from meshfl.weather.signatures import decode_publication

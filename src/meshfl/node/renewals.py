@@ -14,7 +14,8 @@ from collections.abc import Callable
 from msgspec import MsgspecError, msgpack
 
 from meshfl.errors import InputError, MeshflError, ProtocolError, StorageError
-from meshfl.node.authorities import Successor, read_history, write_history
+from meshfl.node.authorities import Successor
+from meshfl.node.authority_files import read_history, write_history
 from meshfl.node.config import CERTIFICATE_FILE
 from meshfl.node.credentials import Credentials, NodeCertificate, decode_certificate
 from meshfl.protocol.store import Store, WriteBatch

@@ -1,0 +1,35 @@
+"""The files that hold an AuthorityHistory, in a node's or the operator's directory."""
+
+import ssl
+from pathlib import Path
+
+from msgspec import json
+
+from meshfl.node.authorities import AuthorityHistory
+from meshfl.node.config import AUTHORITIES_FILE, CA_CERTIFICATE_FILE, decode_file
+from meshfl.storage.files import sync_directory, write_file
+
+
+def read_history(directory: Path, certificate_directory: Path | None = None) -> AuthorityHistory:
+    """Before the first rotation there is only CA_CERTIFICATE_FILE, by default in `directory`."""
+    if (path := directory / AUTHORITIES_FILE).exists():
+        return decode_file(path, json.Decoder(AuthorityHistory).decode)
+    path = (certificate_directory or directory) / CA_CERTIFICATE_FILE
+    return decode_file(path, _decode_only_authority)
+
+
+def write_history(
+    history: AuthorityHistory, directory: Path, certificate_directory: Path | None = None
+) -> None:
+    """CA_CERTIFICATE_FILE is then only for clients of the API, so it is written last."""
+    write_file(directory / AUTHORITIES_FILE, json.encode(history) + b"\n")
+    sync_directory(directory)
+    write_file((certificate_directory or directory) / CA_CERTIFICATE_FILE, history.encode_trusted())
+    sync_directory(certificate_directory or directory)
+
+
+def _decode_only_authority(content: bytes) -> AuthorityHistory:
+    text = content.decode()
+    start = text.find(ssl.PEM_HEADER)
+    stop = text.find(ssl.PEM_FOOTER) + len(ssl.PEM_FOOTER)
+    return AuthorityHistory(ssl.PEM_cert_to_DER_cert(text[start:stop]))
