@@ -116,9 +116,8 @@ class Churn:
             self._update_deadline()
 
     def advance(self, now: float) -> None:
-        epoch_number = self._host.newest_epoch.number
-        if epoch_number > self._epoch_number and self._follows_rounds:
-            self._epoch_number = epoch_number
+        if self._follows_rounds and self._host.newest_epoch.number > self._epoch_number:
+            self._epoch_number = self._host.newest_epoch.number
             self._start_round(now)
         elif self.next_deadline is None or now < self.next_deadline:
             return

@@ -65,7 +65,7 @@ class DiskHealth:
         return (
             self._has_write_failed
             or now >= self._start_time + self.timeout_seconds
-            or min(self._durations) >= self.timeout_seconds
+            or self._durations[0] >= self.timeout_seconds <= self._durations[1]
         )
 
     def set_timeout(self, seconds: float, now: float) -> None:

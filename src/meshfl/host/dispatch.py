@@ -71,7 +71,7 @@ class EventDispatcher:
         now = self._queues.now
         min_budget = (event_count + 1) // 2 if self._overload.is_overloaded else 0
         timer_budget = self._deliver_messages(event_count)
-        if timer_budget and self._router.messages:
+        if timer_budget and self._router.messages.has_deferred_messages:
             # The frames of the transit devices leave first; see meshfl.host.transit.
             return
         budget = self._fire_timers(max(timer_budget, min_budget), now)
@@ -102,7 +102,7 @@ class EventDispatcher:
 
     def _deliver_messages(self, budget: int) -> int:
         devices = self._devices
-        if not self._router.messages:
+        if not (self._router.inbox or self._router.messages.has_deferred_messages):
             return budget
         messages = self._messages.take_messages(self._queues.now, self._overload.is_overloaded)
         for source, target, message in islice(messages, budget):

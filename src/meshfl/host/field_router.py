@@ -12,6 +12,8 @@ from meshfl.protocol.packets import Packet
 
 
 class FieldRouter(Router):
+    _has_frames = False
+
     def start_devices(self, indexes: Iterable[int]) -> dict[int, Routes]:
         started = {
             index: dict.fromkeys(self.specs[index].neighbors, self.inbox) for index in indexes
@@ -29,10 +31,16 @@ class FieldRouter(Router):
 
     def take_frames(self) -> list[tuple[str, bytes]]:
         frames = []
-        for name, peer in self._peers.items():
-            while peer.outbox:
-                frames.append((name, encode_message([peer.outbox.popleft()])))
+        if self._has_frames:
+            self._has_frames = False
+            for name, peer in self._peers.items():
+                while peer.outbox:
+                    frames.append((name, encode_message([peer.outbox.popleft()])))
         return frames
+
+    def _send_to_peer(self, envelope: WireEnvelope) -> None:
+        self._has_frames = True
+        super()._send_to_peer(envelope)
 
     def _receive_envelope(self, peer: Peer, envelope: WireEnvelope, now: float) -> None:
         source, target, packet = envelope

@@ -106,7 +106,8 @@ class GroupCommit:
         if self.retry_time is not None:
             return self.retry_time
         # A probe is a batch without states. A blank or sealed disk gets none.
-        return self.health.get_probe_time() if self._durable and not self._is_sealing else math.inf
+        may_probe = self.health.is_failing and self._durable and not self._is_sealing
+        return self.health.get_probe_time() if may_probe else math.inf
 
     def take_batch(self, now: float, *, has_other_rows: bool = False) -> WriteBatch | None:
         """With `has_other_rows`, the caller has rows of its own to add to the batch."""

@@ -12,6 +12,7 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
+from meshfl.protocol.records import NO_EPOCH
 from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
 
 # Churn makes a device miss single rounds.
@@ -27,21 +28,22 @@ _logger = logging.getLogger(__name__)
 
 class RoundWatchdog:
     def __init__(self, has_field_links: bool) -> None:
-        # The time at which `check_epoch` must be called again.
+        # `check_epoch` must be called at this time, and for any other epoch number than this one.
         self.deadline = math.inf
+        self.epoch_number: int | None = None
         self.round_seconds = math.inf
         self._repair_seconds = FIELD_REPAIR_SECONDS if has_field_links else STREAM_REPAIR_SECONDS
         self._timeout_seconds = math.inf
-        # The number and the arrival time of each epoch that is not yet overdue, and of the newest.
+        # The number and the arrival time of each epoch that is not yet overdue.
         self._arrivals: deque[tuple[int, float]] = deque()
-        self._newest: tuple[int, float] | None = None
+        self._newest_arrival_time = 0.0
         self._epoch_seconds: deque[float] = deque(maxlen=RECENT_EPOCH_COUNT)
-        self._overdue_number = -math.inf
+        self._overdue_number = NO_EPOCH.number - 1
         self._reason = ""
 
     def check_epoch(self, epoch_number: int, interval_seconds: float, now: float) -> None:
         """`epoch_number` is the host's newest, and `interval_seconds` the fleet's interval."""
-        if self._newest is None or epoch_number != self._newest[0]:
+        if epoch_number != self.epoch_number:
             self._add_epoch(epoch_number, interval_seconds, now)
         elif now < self.deadline:
             return
@@ -62,10 +64,10 @@ class RoundWatchdog:
         return replace(status, stale_reason=self._reason) if status.serving else status
 
     def _add_epoch(self, epoch_number: int, interval_seconds: float, now: float) -> None:
-        if self._newest is not None:
-            self._epoch_seconds.append(now - self._newest[1])
-        self._newest = epoch_number, now
-        self._arrivals.append(self._newest)
+        if self.epoch_number is not None:
+            self._epoch_seconds.append(now - self._newest_arrival_time)
+        self.epoch_number, self._newest_arrival_time = epoch_number, now
+        self._arrivals.append((epoch_number, now))
         self.round_seconds = max(interval_seconds, median_low(self._epoch_seconds or [0.0]))
         self._timeout_seconds = ROUND_COUNT * self.round_seconds + self._repair_seconds
         # Equal on all nodes, so that `meshfl status` lists it once.

@@ -73,6 +73,8 @@ class ChangeTracker:
         self._changed_devices.add(device)
 
     def take_changed_devices(self) -> list[int]:
+        if not self._changed_devices:
+            return []
         changed = sorted(self._changed_devices)
         self._changed_devices.clear()
         for device in changed:

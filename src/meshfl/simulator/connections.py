@@ -45,6 +45,7 @@ class Connections:
         self.placement = placement
         self.initial_device_count = len(placement.device_ids)
         self._peers_by_name = {peer.name: peer for peer in self.peers.values()}
+        self._peers_by_device: dict[int, Peer] = {}
         self._node = node
         self._profile = profile
         self._random = random
@@ -52,22 +53,19 @@ class Connections:
 
     def send_charges(self, charges: list[tuple[int, float, int]], time: float) -> None:
         """Pass each of `Radios.remote_charges` to its device's node, unless a cut blocks that."""
-        for peer in self.peers.values():
-            own_charges = [
-                (c[0] % MAX_DEVICE_COUNT, c[1], c[2]) for c in charges if c[0] in peer.devices
-            ]
-            if own_charges and peer.blocked_frames is None:
-                arrival_time = time + self._profile.hop_seconds
-                self._send_event(arrival_time, peer.node, RadioCharges(own_charges))
+        node_charges: dict[int, list[tuple[int, float, int]]] = {}
+        for device, airtime, sent_bytes in charges:
+            peer = self._find_peer(device)
+            if peer is not None and peer.blocked_frames is None:
+                charge = device % MAX_DEVICE_COUNT, airtime, sent_bytes
+                node_charges.setdefault(peer.node, []).append(charge)
+        for node, own_charges in node_charges.items():
+            self._send_event(time + self._profile.hop_seconds, node, RadioCharges(own_charges))
 
     def send_change_packet(self, packet: ChangePacket, time: float) -> None:
-        for peer in self.peers.values():
-            if (
-                packet.target in peer.devices
-                and peer.blocked_frames is None
-                and not peer.is_foreign
-            ):
-                self._send_event(time + self._profile.hop_seconds, peer.node, packet)
+        peer = self._find_peer(packet.target)
+        if peer is not None and peer.blocked_frames is None and not peer.is_foreign:
+            self._send_event(time + self._profile.hop_seconds, peer.node, packet)
 
     def send_frame(
         self, peer_name: str, data: bytes, time: float, target_boot_count: int | None = None
@@ -96,6 +94,13 @@ class Connections:
             else:
                 for frame in frames:
                     self._transmit_frame(peer, frame, time)
+
+    def _find_peer(self, device: int) -> Peer | None:
+        if device not in self._peers_by_device:
+            for peer in self.peers.values():
+                if device in peer.devices:
+                    self._peers_by_device[device] = peer
+        return self._peers_by_device.get(device)
 
     def _transmit_frame(self, peer: Peer, frame: Frame, time: float) -> None:
         latency = self._profile.hop_seconds + self._profile.jitter_seconds * self._random.random()

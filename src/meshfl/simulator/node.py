@@ -32,6 +32,7 @@ from meshfl.simulator.events import (
     Envelope,
     Event,
     Frame,
+    RadioCharges,
     Revoke,
     SetBlockedPeers,
     SwitchIncarnation,
@@ -116,13 +117,16 @@ class SimulatedNode:
         events = self._events
         while True:
             process = self.process
-            slice_time = max(self._time, process.get_slice_time()) if process else math.inf
-            is_event_next = bool(events) and events[0][0] <= slice_time
-            self.next_time = events[0][0] if is_event_next else slice_time
-            if self.next_time >= end_time:
+            slice_time = process.get_slice_time() if process else math.inf
+            if slice_time < self._time:
+                slice_time = self._time
+            is_event_next = events[0][0] <= slice_time if events else False
+            time = events[0][0] if is_event_next else slice_time
+            if time >= end_time:
+                self.next_time = time
                 self._recorder.flush_entries()
                 return
-            self._time = self.next_time
+            self._time = time
             if is_event_next:
                 _, source, _, _, event = heappop(events)
                 self._handle_event(source, event)
@@ -157,7 +161,7 @@ class SimulatedNode:
 
     def _handle_event(self, source: int, event: Event) -> None:
         match event:
-            case Frame():
+            case RadioCharges() | Frame():
                 self._queue_input(source, event)
             case WriteDone():
                 if self.process and event.boot_count == self._connections.boot_count:

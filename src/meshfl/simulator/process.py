@@ -15,6 +15,7 @@ from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback
 from meshfl.inspection.wire.messages import QueryResult
 from meshfl.protocol import history
+from meshfl.protocol.records import Epoch
 from meshfl.protocol.store import WriteBatch
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.changes import StreamChanges
@@ -76,6 +77,9 @@ class SimulatedProcess:
         self._clock = SkewedClock(random.random() * MAX_CLOCK_OFFSET_SECONDS)
         self._base_churn_per_hour = options.churn_per_hour
         self._idle_time = time
+        # On the host's clock. A slice before this runs the devices only if they receive something.
+        self._device_deadline = -math.inf
+        self._revealed_epoch: Epoch | None = None
         self._message_count = 0
         self._write_delay_seconds = 0.0
         self._write_batch: WriteBatch | None = None
@@ -121,29 +125,35 @@ class SimulatedProcess:
 
     def run_slice(self, time: float) -> float | None:
         """Run the host once. If it starts a write, return when that becomes durable."""
-        host = self.host
-        now = self._now = max(self._now, self._clock.get_local_time(time))
-        self._idle_time = time + SLICE_SECONDS
+        host, changes = self.host, self._changes
+        if (now := self._clock.get_local_time(time)) < self._now:
+            now = self._now
+        self._now, self._idle_time = now, time + SLICE_SECONDS
         if self._channel:
             self._channel.time = time
         while self.inputs:
-            self._apply_input(*self.inputs.popleft(), time)
-        self._churn.advance(now)
-        host.advance(now)
-        self._churn.advance(now)
-        self._changes.send_messages(now, self._idle_time)
-        self._data.reveal_readings(host.newest_epoch)
-        if self.medium is None:
-            previous_count, self._message_count = self._message_count, host.counters.messages_sent
-            seconds = (self._message_count - previous_count) * self._profile.message_seconds
-            self._idle_time += seconds * self._profile.processor_slowdown
-        elif charges := self.medium.radios.remote_charges:
-            self._connections.send_charges(charges, self._idle_time)
-            charges.clear()
-        for peer_name, frame in host.take_frames():
-            self._connections.send_frame(peer_name, frame, self._idle_time)
+            source, event = self.inputs.popleft()
+            self._apply_input(source, event, time)
+        # On radio, over half of the slices only send or receive an acknowledgment or a probe.
+        is_link_slice = now < self._device_deadline and host.advance_links(now)
+        if not is_link_slice:
+            self._churn.advance(now)
+            host.advance(now)
+            self._churn.advance(now)
+        is_link_slice = is_link_slice and now < changes.next_deadline
+        changes.send_messages(now, self._idle_time)
+        self._send_frames()
+        if is_link_slice and not host.has_queued_messages:
+            self._set_wake_time(self._device_deadline)
+            return None
+        if has_new_epoch := host.newest_epoch is not self._revealed_epoch:
+            self._revealed_epoch = host.newest_epoch
+            self._data.reveal_readings(host.newest_epoch)
         batch = host.take_write_batch()
-        self._wake_time = self._idle_time if host.has_work else self._get_timer_time()
+        deadline = -math.inf if host.has_work else self._get_device_deadline()
+        # The host looks for changed readings in the next slice.
+        self._device_deadline = deadline if self.medium and not has_new_epoch else -math.inf
+        self._set_wake_time(deadline)
         if batch is None:
             return None
         self._write_batch = batch
@@ -152,7 +162,7 @@ class SimulatedProcess:
 
     def begin_shutdown(self) -> None:
         self.host.begin_shutdown(self._now)
-        self._wake_time = self._idle_time
+        self._wake_time, self._device_deadline = self._idle_time, -math.inf
 
     def connect_radio_peers(self) -> None:
         """Call at the start and after `suspend`. Only stream links get Connect events."""
@@ -183,14 +193,29 @@ class SimulatedProcess:
             self._changes.observe_event(devices, event)
         self._record_event(devices, event)
 
-    def _get_timer_time(self) -> float:
-        host_deadline, churn_deadline = self.host.next_deadline, self._churn.next_deadline
-        deadline = min(
-            math.inf if host_deadline is None else host_deadline, self._changes.next_deadline
-        )
+    def _send_frames(self) -> None:
+        if self.medium is None:
+            previous_count = self._message_count
+            self._message_count = self.host.counters.messages_sent
+            seconds = (self._message_count - previous_count) * self._profile.message_seconds
+            self._idle_time += seconds * self._profile.processor_slowdown
+        elif charges := self.medium.radios.remote_charges:
+            self._connections.send_charges(charges, self._idle_time)
+            charges.clear()
+        for peer_name, frame in self.host.take_frames():
+            self._connections.send_frame(peer_name, frame, self._idle_time)
+
+    def _get_device_deadline(self) -> float:
+        deadline, churn_deadline = self.host.get_device_deadline(), self._churn.next_deadline
         if churn_deadline is not None and churn_deadline < deadline:
             deadline = churn_deadline
-        return max(self._idle_time, self._clock.get_reference_time(deadline) + TIMER_SLACK_SECONDS)
+        return deadline if deadline < self._changes.next_deadline else self._changes.next_deadline
+
+    def _set_wake_time(self, device_deadline: float) -> None:
+        link_deadline = self.host.get_link_deadline()
+        deadline = link_deadline if link_deadline < device_deadline else device_deadline
+        time = self._clock.get_reference_time(deadline) + TIMER_SLACK_SECONDS
+        self._wake_time = time if time > self._idle_time else self._idle_time
 
     def _charge_devices(self, devices: Sequence[int], cost: KernelCost) -> None:
         slowdown = self._profile.processor_slowdown
@@ -201,19 +226,29 @@ class SimulatedProcess:
             self.medium.radios.charge_computation(devices, seconds, self._now)
 
     def _apply_input(self, source: int, event: Event, time: float) -> None:
+        if type(event) is RadioCharges and self.medium:
+            self.medium.apply_charges(event.charges, self._now - self._profile.hop_seconds)
+        elif type(event) is Frame:
+            self._receive_frame(source, event)
+        else:
+            self._device_deadline = -math.inf
+            self._apply_event(event, time)
+
+    def _receive_frame(self, source: int, frame: Frame) -> None:
+        peer = self._connections.peers[source]
+        if frame.connection_id == peer.connection_id:
+            if type(self._changes) is StreamChanges and not peer.is_foreign:
+                self._changes.receive_frame(source, frame, self._now)
+            if frame.target_boot_count is None:
+                self.host.receive_frame(peer.name, frame.data, self._now)
+
+    def _apply_event(self, event: Event, time: float) -> None:
         peers = self._connections.peers
         match event:
-            case Frame() if event.connection_id == peers[source].connection_id:
-                if type(self._changes) is StreamChanges and not peers[source].is_foreign:
-                    self._changes.receive_frame(source, event, self._now)
-                if event.target_boot_count is None:
-                    self.host.receive_frame(peers[source].name, event.data, self._now)
             case PostChanges():
                 self._changes.post_changes(event, self._now)
             case ChangePacket() if type(self._changes) is RadioChanges:
                 self._changes.receive_packet(event, self._now)
-            case RadioCharges() if self.medium:
-                self.medium.apply_charges(event.charges, self._now - self._profile.hop_seconds)
             case WriteDone():
                 self.host.complete_write(self._has_write_succeeded, self._now)
             case Connect():
@@ -238,7 +273,7 @@ class SimulatedProcess:
     def _set_connection(self, peer: Peer, connection_id: int | None) -> None:
         if peer.connection_id is not None and not peer.is_foreign:
             self.host.disconnect_peer(peer.name, self._now)
-        peer.connection_id = connection_id
+        peer.connection_id, self._device_deadline = connection_id, -math.inf
         if connection_id is not None and not peer.is_foreign:
             self.host.connect_peer(peer.name, peer.devices, self._now)
 

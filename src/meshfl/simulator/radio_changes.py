@@ -116,6 +116,7 @@ class RadioChanges(NodeChanges):
 
     def _schedule(self, deadline: float, task: Callable[[], None]) -> None:
         heappush(self._tasks, (deadline, next(self._sequence_numbers), task))
+        self.next_deadline = min(self.next_deadline, deadline)
 
     def _contact_neighbors(self, devices: list[int]) -> None:
         """Each contacts the links that a signed change created, as in node.neighbor_contact."""
