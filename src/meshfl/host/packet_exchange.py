@@ -12,7 +12,7 @@ from meshfl.device.message_checks import check_message
 from meshfl.errors import ProtocolError
 from meshfl.mesh.link import LinkOptions
 from meshfl.mesh.links import LinkEvent, Links
-from meshfl.protocol.frames import Envelope, decode_message, encode_message
+from meshfl.protocol.frames import Envelope, decode_message, deflate_message, encode_message
 from meshfl.protocol.mesh_messages import LinkSampled, LinkStall
 from meshfl.protocol.messages import LinkDown, LinkUp, Message
 from meshfl.protocol.packets import Packet
@@ -52,6 +52,9 @@ class FieldLinkOptions:
     open_session: Callable[[int, int, float], None] | None = None
     # Gets (source, target, time of the last reception, now) before each other packet.
     use_session: Callable[[int, int, float, float], None] | None = None
+    # The simulator memoizes these, so that the devices of a process share equal messages.
+    deflate_message: Callable[[bytes], bytes] = deflate_message
+    decode_message: Callable[[bytes], Message] = decode_message
 
 
 class PacketExchange:
@@ -71,6 +74,7 @@ class PacketExchange:
         self.get_aggregation: Callable[[], Aggregation | None] = lambda: None
         # From a malformed message of the packet that is being received.
         self._error: ProtocolError | None = None
+        self.deflate_message, self._decode_message = options.deflate_message, options.decode_message
         self._router = router
         self._options = options
         self._draw_nonce = draw_nonce
@@ -168,7 +172,7 @@ class PacketExchange:
             self._router.inbox.append((source, target, _EVENT_MESSAGES[item]))
             return
         try:
-            message = decode_message(item)
+            message = self._decode_message(item)
             if self._router.is_remote(source):
                 check_message(message, self.get_aggregation())
         except ProtocolError as error:

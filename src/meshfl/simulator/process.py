@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from random import Random
 
 from meshfl.errors import StorageError
@@ -15,6 +16,7 @@ from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback
 from meshfl.inspection.wire.messages import QueryResult
 from meshfl.protocol import history
+from meshfl.protocol.frames import decode_message, deflate_message
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.store import WriteBatch
 from meshfl.protocol.workload import Workload
@@ -49,6 +51,11 @@ MAX_CLOCK_OFFSET_SECONDS = 10_000.0
 TIMER_SLACK_SECONDS = 1e-6
 # Datagrams reach any boot of a node, as if on one connection that never closes.
 RADIO_CONNECTION_ID = 0
+# Exceeds the number of distinct messages that a worker handles between two copies of a request.
+CACHED_MESSAGE_COUNT = 1024
+
+_deflate_cached = lru_cache(CACHED_MESSAGE_COUNT)(deflate_message)
+_decode_cached = lru_cache(CACHED_MESSAGE_COUNT)(decode_message)
 
 
 class SimulatedProcess:
@@ -94,6 +101,8 @@ class SimulatedProcess:
                 profile.radio.header_bytes,
                 open_session=self.medium.open_session,
                 use_session=self.medium.use_session,
+                deflate_message=_deflate_cached,
+                decode_message=_decode_cached,
             )
         self._record_event = record_event
         workload = MeteredWorkload(data.workload, self._charge_devices)
