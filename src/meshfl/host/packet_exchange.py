@@ -85,10 +85,13 @@ class PacketExchange:
         self._delayed_count = 0
 
     def get_deadline(self) -> float:
-        deadlines = self._deadlines
-        while deadlines and not self._is_current(*deadlines[0]):
+        deadlines, deadline = self._deadlines, math.inf
+        while deadlines:
+            queued_deadline, index = deadlines[0]
+            if (links := self.links.get(index)) is not None and links.deadline == queued_deadline:
+                deadline = queued_deadline
+                break
             heapq.heappop(deadlines)
-        deadline = deadlines[0][0] if deadlines else math.inf
         delayed = self._delayed
         return delayed[0][0] if delayed and delayed[0][0] < deadline else deadline
 
@@ -127,26 +130,29 @@ class PacketExchange:
             heapq.heapify(self._delayed)
 
     def release_delayed(self, now: float) -> None:
-        delayed, route_packet = self._delayed, self._router.route_packet
+        delayed = self._delayed
         while delayed and delayed[0][0] <= now:
             _, _, source, target, packet = heapq.heappop(delayed)
-            route_packet(source, target, packet, now)
+            self._router.route_packet(source, target, packet, now)
 
     def send_packets(self, now: float) -> None:
         deadlines = self._deadlines
         while deadlines and deadlines[0][0] <= now:
             deadline, index = heapq.heappop(deadlines)
-            if self._is_current(deadline, index):
-                self.change_links(index)
+            if (links := self.links.get(index)) is not None and links.deadline == deadline:
+                self.changed_links[index] = links
+        if not self.changed_links:
+            return
         changed, self.changed_links = self.changed_links, {}
         open_session, use_session = self._options.open_session, self._options.use_session
         for source, links in changed.items():
             previous_deadline = links.deadline
             for target, packet in links.take_packets(now):
-                if open_session is not None and not links.has_heard(target):
+                receive_time = links.get_receive_time(target)
+                if open_session is not None and receive_time == -math.inf:
                     open_session(source, target, now)
                 elif use_session is not None:
-                    use_session(source, target, links.get_receive_time(target), now)
+                    use_session(source, target, receive_time, now)
                 self._send_packet(source, target, packet, now)
             if links.deadline != previous_deadline and links.deadline < math.inf:
                 heapq.heappush(deadlines, (links.deadline, source))
@@ -163,11 +169,8 @@ class PacketExchange:
             entry = (now + delay, self._delayed_count, source, target, packet)
             heapq.heappush(self._delayed, entry)
 
-    def _is_current(self, deadline: float, index: int) -> bool:
-        return index in self.links and self.links[index].deadline == deadline
-
     def _deliver(self, target: int, source: int, item: bytes | LinkEvent) -> None:
-        if isinstance(item, LinkEvent):
+        if not isinstance(item, bytes):
             self.link_failure_count += item is LinkEvent.DOWN
             self._router.inbox.append((source, target, _EVENT_MESSAGES[item]))
             return

@@ -37,10 +37,13 @@ class LinkQuality:
         self.stall_count, self.is_sampled = (cost - HOP_COST) / RETRY_COST, True
 
     def compute_cost(self, now: float) -> int:
-        factor = 0.5 ** (max(0.0, now - self._decay_time) / HALF_LIFE_SECONDS)
-        self._decay_time = now
-        self.packet_count *= factor
-        self.retry_count *= factor
-        self.stall_count *= factor
+        age_seconds, self._decay_time = now - self._decay_time, now
+        if age_seconds > 0:
+            factor = 0.5 ** (age_seconds / HALF_LIFE_SECONDS)
+            self.packet_count *= factor
+            self.retry_count *= factor
+            self.stall_count *= factor
+        if not (self.retry_count or self.stall_count):
+            return HOP_COST
         retry_share = self.retry_count / (self.packet_count + PRIOR_PACKET_COUNT)
         return int(max(HOP_COST, RETRY_COST * retry_share) + RETRY_COST * self.stall_count)

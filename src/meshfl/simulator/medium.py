@@ -58,15 +58,15 @@ class Medium:
     def get_delays(
         self, source: int, target: int, size_bytes: int, is_remote: bool, now: float
     ) -> tuple[float, ...]:
-        [delay] = self.radios.get_delays(source, target, size_bytes, is_remote, now)
+        airtime = self.radios.compute_airtime(size_bytes)
+        delay = self.radios.queue_frame(source, target, airtime, is_remote, now)
         if self._profile.interference:
-            self._charge_neighbors(source, target, self.radios.compute_airtime(size_bytes), now)
+            self._charge_neighbors(source, target, airtime, now)
         handshake = self._handshakes.get((source, target))
         if handshake and (wait_seconds := handshake.end_time - now) > 0:
             if not handshake.succeeds:
                 return ()
-            hop_seconds = 0.0 if is_remote else self._hop_seconds
-            delay = max(delay, wait_seconds + self.radios.compute_airtime(size_bytes) + hop_seconds)
+            delay = max(delay, wait_seconds + airtime + (0.0 if is_remote else self._hop_seconds))
         return () if self._is_frame_lost(source, target, size_bytes, now + delay) else (delay,)
 
     def open_session(self, source: int, target: int, now: float) -> None:
@@ -99,8 +99,9 @@ class Medium:
 
     def apply_charges(self, charges: Iterable[tuple[int, float, int]], now: float) -> None:
         """Apply another node's `Radios.remote_charges`."""
+        specs = self.host.specs
         for device, airtime, sent_bytes in charges:
-            if device in self.host.specs:
+            if device in specs:
                 self._charge_device(device, airtime, sent_bytes, now)
 
     def _redial_neighbor(self, source: int, target: int, now: float) -> None:
@@ -146,9 +147,13 @@ class Medium:
         return self.radios.charge_airtime(device, airtime, now)
 
     def _charge_neighbors(self, source: int, target: int, airtime: float, now: float) -> None:
-        for neighbor in self.host.specs[source].neighbors:
-            if neighbor != target and self._random.random() < self._profile.interference:
-                self._charge_device(neighbor, airtime, 0, now)
+        specs, radios = self.host.specs, self.radios
+        draw, probability = self._random.random, self._profile.interference
+        for neighbor in specs[source].neighbors:
+            if neighbor != target and draw() < probability:
+                radios.charge_airtime(neighbor, airtime, now)
+                if neighbor not in specs:
+                    radios.remote_charges.append((neighbor, airtime, 0))
 
     def _is_frame_lost(self, source: int, target: int, size_bytes: int, time: float) -> bool:
         if self._channel:

@@ -34,7 +34,13 @@ class Radios:
     def get_delays(
         self, source: int, target: int, size_bytes: int, is_remote: bool, now: float
     ) -> tuple[float]:
-        airtime, idle_times = self.compute_airtime(size_bytes), self._radio_idle_times
+        return (self.queue_frame(source, target, self.compute_airtime(size_bytes), is_remote, now),)
+
+    def queue_frame(
+        self, source: int, target: int, airtime: float, is_remote: bool, now: float
+    ) -> float:
+        """Return how long the sending host holds the frame."""
+        idle_times = self._radio_idle_times
         # This runs for every packet, and `max` takes ten times as long as a comparison.
         ready_time = time if (time := self._processor_idle_times[source]) > now else now
         sent_time = (time if (time := idle_times[source]) > ready_time else ready_time) + airtime
@@ -46,13 +52,14 @@ class Radios:
         if is_remote:
             self.remote_charges.append((target, airtime, 0))
             # The event that carries the frame to the other node incurs the hop latency.
-            return (end_time - now,)
-        return (end_time - now + self._hop_seconds,)
+            return end_time - now
+        return end_time - now + self._hop_seconds
 
     def charge_airtime(self, device: int, seconds: float, now: float) -> float:
         """Return when the radio of `device` is idle again."""
-        self._radio_idle_times[device] = max(now, self._radio_idle_times[device]) + seconds
-        return self._radio_idle_times[device]
+        time = self._radio_idle_times[device]
+        time = self._radio_idle_times[device] = (time if time > now else now) + seconds
+        return time
 
     def charge_computation(self, devices: Iterable[int], seconds: float, now: float) -> None:
         """Hold back what each of `devices` sends until it has computed for `seconds`."""
