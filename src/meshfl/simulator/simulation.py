@@ -44,8 +44,8 @@ from meshfl.simulator.store import MemoryStore
 from meshfl.simulator.weather import PostWeather
 from meshfl.simulator.workers import WorkerPool
 
-# From this size, and without pending faults, listeners get the entries of a radio window while the
-# workers run the next one. A condition on the entries then ends a run one window later.
+# From this size, listeners get the entries of a radio window while the workers run the next one,
+# and faults shorten no window. A fault or a condition on the entries can then act one window late.
 MIN_DEFERRING_DEVICE_COUNT = 10_000
 
 
@@ -252,7 +252,12 @@ class Simulation:
 
     def _run_window(self, end_time: float) -> bool:
         """Return False if nothing can happen any more."""
-        for action in self.injector.take_actions(self.time):
+        is_deferring = self._is_large_radio_fleet and self.time > 0
+        actions = self.injector.take_actions(self.time)
+        if actions and is_deferring:
+            # Listeners get an action after the entries that precede it.
+            self._publish_entries()
+        for action in actions:
             self.apply_action(action)
         if self._signing_deadline <= self.time:
             for operator in self.operators:
@@ -260,19 +265,19 @@ class Simulation:
                     self._publish_replacements(operator)
             self._signing_deadline = min(operator.signer.deadline for operator in self.operators)
         self._network.advance(self.time)
+        hop_seconds = self.plan.options.profile.hop_seconds
         end_time = min(
             end_time,
-            self._shard.next_time + self.plan.options.profile.hop_seconds,
+            self._shard.next_time + hop_seconds,
             self._network.next_deadline,
-            self.injector.next_deadline,
+            max(self.injector.next_deadline, self.time + is_deferring * hop_seconds),
             self._signing_deadline,
         )
         if end_time == math.inf:
             return False
-        defers_entries = self._is_large_radio_fleet and self.time and self.injector.is_finished
-        self._shard.run_window(end_time, self._publish_entries if defers_entries else None)
+        self._shard.run_window(end_time, self._publish_entries if is_deferring else None)
         self.time = end_time
-        if not defers_entries:
+        if not is_deferring:
             self._publish_entries()
         return True
 

@@ -38,6 +38,7 @@ class Request(Struct, array_like=True):
 
 class Response(Struct, array_like=True):
     next_time: float = math.inf
+    wall_seconds: float = 0.0
     encoded_entries: bytes = b""
     # (target worker, time of the earliest envelope, encoded envelopes)
     batches: list[tuple[int, float, bytes]] = []
@@ -56,6 +57,8 @@ class WorkerPool:
         self.next_time = math.inf
         self._node_workers = _assign_workers(plan.placement, worker_count)
         self._next_times = [math.inf] * worker_count
+        # How long each worker took for its last request.
+        self._wall_seconds = [0.0] * worker_count
         self._batches: dict[int, list[bytes]] = defaultdict(list)
         self._encoded_entries: list[bytes] = []
         self._pipes: list[Connection] = []
@@ -112,26 +115,30 @@ class WorkerPool:
             for worker, next_time in enumerate(self._next_times)
             if next_time < time or operation != "run_window"
         ]
+        # A worker stays busy for many windows. The slowest one starts first and is read last, so
+        # that it hides the exchange with the others.
+        workers.sort(key=self._wall_seconds.__getitem__)
         with _report_worker_exit():
-            for worker in workers:
+            for worker in reversed(workers):
                 request = Request(operation, time, self._batches.pop(worker, []))
                 self._pipes[worker].send_bytes(msgpack.encode(request))
+                self._next_times[worker] = math.inf
         if concurrent_task:
             concurrent_task()
-        with _report_worker_exit():
-            responses = [_decode_response(self._pipes[worker].recv_bytes()) for worker in workers]
         outcomes: dict[int, NodeOutcome] = {}
-        for worker, response in zip(workers, responses, strict=True):
+        for worker in workers:
+            with _report_worker_exit():
+                response = _decode_response(self._pipes[worker].recv_bytes())
             if response.error is not None:
                 raise MeshflError(response.error)
-            self._next_times[worker] = response.next_time
+            self._next_times[worker] = min(self._next_times[worker], response.next_time)
+            self._wall_seconds[worker] = response.wall_seconds
             self._encoded_entries.append(response.encoded_entries)
             outcomes |= response.outcomes
-        for response in responses:
             for batch in response.batches:
                 self._add_batch(*batch)
         self.next_time = min(self._next_times)
-        return outcomes
+        return dict(sorted(outcomes.items()))
 
 
 @contextmanager
@@ -186,6 +193,7 @@ def _run_worker(
 
 
 def _serve_request(shard: Shard, request: Request, node_workers: list[int]) -> Response:
+    start_time = monotonic()
     for batch in request.batches:
         for envelope in _decode_envelopes(batch):
             shard.add_event(envelope)
@@ -200,4 +208,5 @@ def _serve_request(shard: Shard, request: Request, node_workers: list[int]) -> R
         outgoing[node_workers[envelope[3]]].append(envelope)
     shard.remote_envelopes.clear()
     batches = [(worker, min(sent)[0], msgpack.encode(sent)) for worker, sent in outgoing.items()]
-    return Response(shard.next_time, msgpack.encode(shard.take_entries()), batches)
+    entries = msgpack.encode(shard.take_entries())
+    return Response(shard.next_time, monotonic() - start_time, entries, batches)
