@@ -56,7 +56,7 @@ class ClusterValidationDriver(ValidationDriver):
             and total.member_count >= WITNESS_COUNT
             # The aggregator itself may be at fault.
             and not inputs.entries[index].failure_count
-            and index not in (*collect.substitutes, *inputs.forced_hashes)
+            and index not in {*collect.substitutes, *inputs.forced_hashes}
         }
 
         def handle_answer(answer: Answer) -> None:

@@ -5,7 +5,7 @@ interface and the default mode; meshfl.cluster_trees implements the others.
 """
 
 from collections.abc import Callable, Container, Iterable
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, ClassVar, Protocol
 
 from meshfl.cluster_trees.wire.messages import ClusterMessage
 from meshfl.device.tasks.collect import CollectTask
@@ -62,8 +62,8 @@ class SharedTreePaths:
 
     __slots__ = ("models",)
 
-    create_collect_task = CollectTask
-    create_validation_driver = ValidationDriver
+    create_collect_task: ClassVar[type[CollectTask]] = CollectTask
+    create_validation_driver: ClassVar[type[ValidationDriver]] = ValidationDriver
 
     def __init__(
         self,

@@ -32,7 +32,7 @@ class CollectRetry:
         if not head.partition:
             pending_count = get_survey(answer).pending_count
             if has_progress := 0 < pending_count < self._min_pending_count:
-                self._min_pending_count = pending_count
+                self._min_pending_count = float(pending_count)
             return has_progress
         entries = head.record.clusters
         if head.hash != self._head_hash:

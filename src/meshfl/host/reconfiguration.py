@@ -40,7 +40,7 @@ class Reconfiguration:
         self._settings = settings
         self._policy = DEFAULT_POLICY
         # The workload cannot decode the models of lower versions.
-        self.min_version: float = 0
+        self.min_version: float = 0.0
 
     def try_settings(self, values: SettingValues, head_hash: bytes) -> str:
         if (key := (values, head_hash)) not in self._trial_errors:
@@ -66,7 +66,7 @@ class Reconfiguration:
                 self._jobs.workload = cast(Workload, _MissingModel(self._jobs.workload, str(error)))
         platform.settings, platform.aggregation = settings, self._jobs.workload.aggregation
         platform.has_model = has_model = not isinstance(self._jobs.workload, _MissingModel)
-        self.min_version = policy.min_version if has_model else float("inf")
+        self.min_version = float(policy.min_version if has_model else "inf")
 
 
 class _MissingModel:

@@ -72,7 +72,8 @@ class Cadence(ABC):
 
 class StreamCadence(Cadence):
     grace_seconds = 5.0
-    min_delay_seconds, min_ceiling_seconds = 0.02, 0.25
+    min_delay_seconds = 0.02
+    min_ceiling_seconds = 0.25
 
     def set_round_interval(self, seconds: float) -> None:
         self._interval_seconds = seconds
@@ -95,7 +96,8 @@ class FieldCadence(Cadence):
     # Covers the 10 s after which a starting device gives up on a silent uplink.
     grace_seconds = 15.0
     # A census costs each device 0.5 kB.
-    min_delay_seconds, min_ceiling_seconds = 1.0, 60.0
+    min_delay_seconds = 1.0
+    min_ceiling_seconds = 60.0
 
     def __init__(self, port: Port, runner: WaveRunner) -> None:
         super().__init__(port, runner)

@@ -10,7 +10,6 @@ from heapq import heappop, heappush
 from itertools import count
 from random import Random
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.archive.layout import format_store
@@ -26,7 +25,7 @@ from meshfl.protocol import history
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.channel import Channel
 from meshfl.simulator.connections import Connections
-from meshfl.simulator.disk import Disk, DiskImage
+from meshfl.simulator.disk import Disk
 from meshfl.simulator.events import (
     Enroll,
     Envelope,
@@ -38,6 +37,7 @@ from meshfl.simulator.events import (
     SwitchIncarnation,
     WriteDone,
 )
+from meshfl.simulator.outcome import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
 from meshfl.simulator.process import SimulatedProcess
 from meshfl.simulator.store import MemoryStore
@@ -52,15 +52,6 @@ GROUPED_EVENT_TYPES = (
     history.Train,
     history.SkipUpdate,
 )
-
-
-class NodeOutcome(Struct, frozen=True):
-    disk_images: list[DiskImage]
-    longest_queue_seconds: float
-    message_count: int
-    # Errors that a host attributed to a malformed message. No simulated fault produces one.
-    device_error_count: int
-    handshake_count: int
 
 
 class SimulatedNode:

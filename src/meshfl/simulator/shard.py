@@ -6,7 +6,8 @@ from collections.abc import Callable, Iterable
 from meshfl.checker.capture import CaptureWriter
 from meshfl.protocol.history import Entry
 from meshfl.simulator.events import Envelope
-from meshfl.simulator.node import NodeOutcome, SimulatedNode
+from meshfl.simulator.node import SimulatedNode
+from meshfl.simulator.outcome import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
 
 

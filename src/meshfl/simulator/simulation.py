@@ -35,7 +35,7 @@ from meshfl.simulator.events import (
     SwitchIncarnation,
 )
 from meshfl.simulator.network import Network
-from meshfl.simulator.node import NodeOutcome
+from meshfl.simulator.outcome import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
 from meshfl.simulator.process import SimulatedProcess
 from meshfl.simulator.shard import Shard

@@ -19,7 +19,7 @@ from meshfl.admin.uplinks import NO_UPLINK
 from meshfl.errors import MeshflError
 from meshfl.protocol.history import Entry
 from meshfl.simulator.events import Envelope
-from meshfl.simulator.node import NodeOutcome
+from meshfl.simulator.outcome import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
 from meshfl.simulator.shard import Shard
 
