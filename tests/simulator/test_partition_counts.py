@@ -62,7 +62,10 @@ def test_a_node_that_dies_in_a_first_epoch_pauses_no_cluster(epoch_number):
         set_running(simulation, dead, False)
         simulation.run_for(8)
         counts = get_recorded_counts(simulation)
-        assert sum(counts.values()) in (480, 600)
+        # A dead device is counted if its request to join had left before it stopped.
+        epoch = get_newest_epoch(simulation)
+        labeled_count = sum(epoch.get_label(index) < len(counts) for index in dead)
+        assert sum(counts.values()) == 480 + labeled_count
         assert {e.event.cluster_id for e in collect_entries(simulation, 2, Save)} == counts.keys()
         set_running(simulation, dead, True)
         simulation.run_for(5)

@@ -55,7 +55,7 @@ class EventDispatcher:
 
     @property
     def has_completions(self) -> bool:
-        return bool(self.completions or self._durable_states)
+        return bool(self.completions or self._durable_states or self._queues.continuations)
 
     def add_durable_states(self, states: dict[int, DurableState]) -> None:
         """Queue a group commit before earlier ones, whose wave may have ended at a majority."""
@@ -67,10 +67,17 @@ class EventDispatcher:
             del self._durable_states[index]
 
     def run_slice(self, event_count: int) -> None:
-        """Messages go before timeouts, and both before computations."""
+        """Messages go before timeouts, and both before computations.
+
+        Finished writes get up to half of the slice, so that votes leave and versions are served
+        while a wave still spreads.
+        """
         now = self._queues.now
         min_budget = (event_count + 1) // 2 if self._overload.is_overloaded else 0
-        timer_budget = self._deliver_messages(event_count)
+        while self._queues.continuations:
+            self._run_callback(*self._queues.continuations.pop(0))
+        write_budget = min(len(self._durable_states), event_count // 2)
+        timer_budget = self._deliver_messages(event_count - write_budget)
         if timer_budget and self._router.messages.has_deferred_messages:
             # The frames of the transit devices leave first; see meshfl.host.transit.
             return
@@ -85,7 +92,7 @@ class EventDispatcher:
             self._deferred_count = 0
             for index, callback, result in self._jobs.run_batch():
                 self.completions.append((index, self._devices[index], callback, result))
-        self._deliver_messages(self._deliver_completions(max(budget, min_budget)))
+        self._deliver_messages(self._deliver_completions(max(budget + write_budget, min_budget)))
         self._router.packets.send_packets(now)
 
     def run_border_links(self) -> None:
@@ -150,9 +157,12 @@ class EventDispatcher:
         while timers and budget and timers[0][0] <= now:
             budget -= 1
             _, _, port, callback = heapq.heappop(timers)
-            if port.index in self._devices and self._ports[port.index] is port:
-                try:
-                    callback()
-                except _DEVICE_ERRORS as error:
-                    self._handle_error(port.index, error, "a timer")
+            self._run_callback(port, callback)
         return budget
+
+    def _run_callback(self, port: DevicePort, callback: Callable[[], None]) -> None:
+        if port.index in self._devices and self._ports[port.index] is port:
+            try:
+                callback()
+            except _DEVICE_ERRORS as error:
+                self._handle_error(port.index, error, "a timer")

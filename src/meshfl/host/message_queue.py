@@ -9,6 +9,7 @@ from collections.abc import Container, Iterator, Set
 from itertools import chain
 
 from meshfl.protocol.frames import Envelope
+from meshfl.protocol.round_messages import CommitNotice
 
 
 class MessageQueue:
@@ -20,6 +21,7 @@ class MessageQueue:
         self._mailbox_message_count = 0
         # One target per message that entered a mailbox, which may have been emptied since.
         self._priority_queue: deque[int] = deque()
+        self._notices: list[int] = []
         self._stack: list[int] = []
         # The next messages. Their targets have no mailbox.
         self._selected: deque[Envelope] = deque()
@@ -48,17 +50,22 @@ class MessageQueue:
         Those to `priority_targets` go first. With `is_priority_only`, the others stay queued.
         """
         inbox, mailboxes, selected = self.inbox, self._mailboxes, self._selected
-        priority_queue, stack = self._priority_queue, self._stack
+        priority_queue, notices, stack = self._priority_queue, self._notices, self._stack
         while True:
             while selected:
                 yield selected.popleft()
             while inbox:
                 self._mailbox_message_count += 1
-                target = (envelope := inbox.popleft())[1]
+                _, target, message = envelope = inbox.popleft()
                 mailboxes.setdefault(target, []).append(envelope)
-                (priority_queue if target in priority_targets else stack).append(target)
+                if target in priority_targets:
+                    priority_queue.append(target)
+                else:
+                    (notices if type(message) is CommitNotice else stack).append(target)
             if priority_queue:
                 selected += mailboxes.pop(priority_queue.popleft(), ())
+            elif notices and not is_priority_only:
+                selected += mailboxes.pop(notices.pop(), ())
             elif stack and not is_priority_only:
                 selected += mailboxes.pop(stack.pop(), ())
             else:

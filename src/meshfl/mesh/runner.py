@@ -174,9 +174,13 @@ class WaveRunner:
         return True
 
     def handle_progress(self, is_complete: bool) -> None:
-        if self._on_answer is not None and (
-            is_complete or (self._is_decided and self._is_decided())
-        ):
+        if self._on_answer is None:
+            return
+        if self._is_decided and self._is_decided():
+            # A large host would otherwise finish the wave on all of its devices first.
+            self._step += 1
+            self._port.call_soon(partial(self._run_step, self._step, self._close_wave))
+        elif is_complete:
             self.schedule_step(self._compute_close_delay(), self._close_wave)
 
     def _compute_close_delay(self) -> float:
