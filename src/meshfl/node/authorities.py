@@ -28,6 +28,8 @@ class Successor(Struct, frozen=True):
 
 
 class Retirement(Struct, frozen=True):
+    """Ends the trust in earlier certificate authorities."""
+
     # The authorities with a lower number are retired.
     count: int = 0
     # Their signatures stay valid on the weather up to this publication.
