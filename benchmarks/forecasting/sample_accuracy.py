@@ -4,6 +4,7 @@ The cluster holds residential devices and, with --subgroup-fraction, a few of an
 updates and evaluation are the product's; every candidate is committed, without the protocol.
 
 Exits 1 if sampling raises the cluster's error by over 0.3% for a seed, or a group's on average.
+With --model analog, the random contributors of the adapter alone move a seed by up to 0.8%.
 """
 
 import argparse
@@ -20,6 +21,7 @@ sys.path.insert(0, str(Path(__file__).parents[2]))
 
 from benchmarks.forecasting.forecast_accuracy import load_workload, train_round
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import open_fleet
 from meshfl.report.evaluation import evaluate_models, sample_devices
 from meshfl.rounds.sampling import compute_training_stride, is_sampled
 from meshfl.synthetic.generator import generate_fleet
@@ -58,13 +60,13 @@ def round_member_count(member_count):
     return 2 ** (member_count.bit_length() - 1)
 
 
-def train_cluster(workload, rows, sample_size, round_count):
+def train_cluster(workload, rows, sample_size, round_count, seed):
     """Return the model, and the CPU microseconds of training per member and round."""
     stride = compute_training_stride(len(rows), None, sample_size)
     member_count = round_member_count(len(rows) // stride)
     model, start_time = None, time.process_time()
     for round_number in range(1, round_count + 1):
-        sample = [row for row in rows if is_sampled(row, round_number, stride)]
+        sample = [row for row in rows if is_sampled(row, round_number + seed * 1000, stride)]
         if workload.aggregation.has_local_steps:
             model = train_with_gossip(workload, sample, model, round_number)
         else:
@@ -88,13 +90,17 @@ def measure_errors(fleet, settings, groups, model):
 def compare_training(arguments, seed, directory):
     """Print the errors, and return their relative increases by label."""
     device_count = round(FLEET_SIZE_FACTOR * arguments.members)
-    fleet = generate_fleet(Path(directory, "fleet"), device_count, seed=seed, scenario="skewed")
+    if arguments.fleet:
+        fleet = open_fleet(arguments.fleet)
+        groups = {"fleet": list(range(len(fleet.device_ids)))}
+    else:
+        fleet = generate_fleet(Path(directory, "fleet"), device_count, seed=seed, scenario="skewed")
+        groups = select_groups(fleet, arguments)
     settings, workload = load_workload(fleet, model=arguments.model, seed=seed)
-    groups = select_groups(fleet, arguments)
     rows = sorted(row for members in groups.values() for row in members)
     errors = []
     for name, size in ("sample", arguments.sample_size), ("reference", arguments.reference_size):
-        model, microseconds = train_cluster(workload, rows, size, arguments.rounds)
+        model, microseconds = train_cluster(workload, rows, size, arguments.rounds, seed)
         errors.append(measure_errors(fleet, settings, groups, model))
         print(f"seed {seed}, {name}: {microseconds:.0f} us per device-round", flush=True)
     sampled, complete = errors
@@ -110,9 +116,10 @@ def compare_training(arguments, seed, directory):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     defaults = FleetSettings(fleet_id="benchmark")
-    parser.add_argument("--model", default=defaults.model)
+    parser.add_argument("--model", default="linear")
     parser.add_argument("--sample-size", type=int, default=defaults.training_sample_size)
     parser.add_argument("--reference-size", type=int, default=0, help="0 trains all members")
+    parser.add_argument("--fleet", type=Path, help="an imported fleet, trained as one cluster")
     parser.add_argument("--members", type=int, default=8192)
     parser.add_argument(
         "--subgroup", default="industrial-park", help="a label of the scenario skewed"

@@ -38,7 +38,7 @@ class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     # Each cluster tries other clusters' models once in this many rounds; 0 disables the exchange.
     exchange_interval_rounds: Annotated[int, Meta(ge=0)] = 16
     # About this many members of a cluster train in a round; 0 means all.
-    training_sample_size: Annotated[int, Meta(ge=0, le=MAX_DEVICE_COUNT)] = 2048
+    training_sample_size: Annotated[int, Meta(ge=0, le=MAX_DEVICE_COUNT)] = 256
     # Has no effect. Stored configurations of release 0.1 contain it.
     eviction_timeout_seconds: float | UnsetType = UNSET
     # Relays forward each cluster's sum as soon as it is complete, instead of all sums at once.
