@@ -69,10 +69,10 @@ class ClusterModelCache(ModelCache):
 
     def repeat_requests(self) -> None:
         timed = {
-            key: self.requests.pop(key) for key in [*self.requests] if key in self._timed_hashes
+            key: self._take_requesters(key) for key in self.requests if key in self._timed_hashes
         }
         super().repeat_requests()
-        self.requests |= timed
+        self.requests = {**self.requests, **timed}
 
     def _is_lagging(self, head: Version) -> bool:
         """Return whether the device itself still waits for the model of a version before `head`."""
@@ -83,14 +83,14 @@ class ClusterModelCache(ModelCache):
         self.request_model(request.model_hash, requester)
 
     def _start_timer(self, request: ClusterModelRequest, requester: int, retry: _Retry) -> None:
-        self.requests[request.model_hash] = {requester: b""}
+        self.requests = {**self.requests, request.model_hash: {requester: b""}}
         self._timed_hashes |= {request.model_hash}
         delay_seconds = REQUEST_TICK_COUNT * self._routes.get_tick_seconds()
         self._port.call_later(delay_seconds, partial(self._handle_timeout, request, retry))
 
     def _handle_timeout(self, request: ClusterModelRequest, retry: _Retry) -> None:
         self._timed_hashes -= {request.model_hash}
-        for requester in self.requests.pop(request.model_hash, ()):
+        for requester in self._take_requesters(request.model_hash):
             retry(requester, request)
 
     def _list_routes(self) -> Mapping[int, ModelRoute]:

@@ -2,60 +2,52 @@
 
 from functools import partial
 
-from meshfl.device.commit_notices import CommitRelay
 from meshfl.device.forks import ForkListener, ForkMonitor
-from meshfl.device.replica import Replica
+from meshfl.device.wave_participant import WaveParticipant
 from meshfl.mesh.tree import Tree
-from meshfl.mesh.waves import Waves
 from meshfl.protocol import mesh_messages, round_messages
-from meshfl.protocol.effects import Port
 from meshfl.protocol.messages import LinkDown, LinkUp
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.wire import NO_DEVICE
 
 
 class ChainPeer:
-    __slots__ = ("_commit_relay", "_listener", "_port", "_replica", "_tree", "_waves", "forks")
+    __slots__ = ("_listener", "_participant", "_replica", "_tree", "forks")
 
-    def __init__(
-        self,
-        port: Port,
-        replica: Replica,
-        tree: Tree,
-        waves: Waves,
-        commit_relay: CommitRelay,
-        listener: ForkListener,
-    ) -> None:
-        self._port = port
-        self._replica = replica
+    def __init__(self, participant: WaveParticipant, tree: Tree, listener: ForkListener) -> None:
+        self._participant = participant
+        self._replica = participant.replica
         self._tree = tree
-        self._waves = waves
-        self._commit_relay = commit_relay
         self._listener = listener
         self.forks: ForkMonitor | None = None
 
     def handle_conflict(self, epoch: Epoch | None) -> None:
         # The caller may be in the middle of a wave, which the removal of a link would end.
         handle_conflict = self.get_fork_monitor().handle_conflict
-        self._port.call_later(0, partial(handle_conflict, self._waves.position.parent, epoch))
+        parent = self._participant.waves.position.parent
+        self._participant.port.call_later(0, partial(handle_conflict, parent, epoch))
 
     def get_fork_monitor(self) -> ForkMonitor:
         if self.forks is None:
-            self.forks = ForkMonitor(self._port, self._replica, self._tree, self._listener)
+            port = self._participant.port
+            self.forks = ForkMonitor(port, self._replica, self._tree, self._listener)
         return self.forks
 
     def _admit_chain(self, source: int, number: int, branch_id: int) -> bool:
         """Return False, and notify `source`, if its head is provably on another chain."""
         head = self._replica.head
-        if number > head.number or not head.record.lineage.excludes_record(number, branch_id):
+        if number > head.number or (number == head.number and branch_id == head.branch_id):
+            return True
+        if not head.record.lineage.excludes_record(number, branch_id):
             return True
         self.get_fork_monitor().handle_conflict(source, None)
         return False
 
     def handle_link_event(self, neighbor: int, event: LinkUp | LinkDown) -> None:
-        (self._tree.handle_link_up if type(event) is LinkUp else self._listener.remove_link)(
-            neighbor
-        )
+        if type(event) is LinkUp:
+            self._tree.handle_link_up(neighbor)
+        else:
+            self._listener.remove_link(neighbor)
         if self.forks is not None:
             self.forks.handle_contact(neighbor, event)
 
@@ -64,10 +56,11 @@ class ChainPeer:
             return
         if self.forks is not None:
             self.forks.handle_contact(source)
-        is_known_child = source in self._waves.children
+        children = self._participant.waves.children
+        is_known_child = source in children
         self._tree.handle_beacon(source, beacon)
-        if source in self._waves.children and not is_known_child:
-            self._commit_relay.repeat_notice(source)
+        if source in children and not is_known_child:
+            self._participant.repeat_notice(source)
         replica = self._replica
         if beacon.head_epoch > replica.head.number and replica.head_source == NO_DEVICE:
             replica.request_head(source)

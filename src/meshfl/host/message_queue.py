@@ -16,9 +16,8 @@ class MessageQueue:
     def __init__(self) -> None:
         # Producers append to this deque directly, which saves a Python call per message.
         self.inbox: deque[Envelope] = deque()
-        # By target, messages that are older than those of `inbox`, and their total number.
+        # By target, messages that are older than those of `inbox`.
         self._mailboxes: dict[int, list[Envelope]] = {}
-        self._mailbox_message_count = 0
         # One target per message that entered a mailbox, which may have been emptied since.
         self._priority_queue: deque[int] = deque()
         self._notices: list[int] = []
@@ -27,7 +26,7 @@ class MessageQueue:
         self._selected: deque[Envelope] = deque()
 
     def __len__(self) -> int:
-        return len(self.inbox) + self._mailbox_message_count + len(self._selected)
+        return len(self.inbox) + sum(map(len, self._mailboxes.values())) + len(self._selected)
 
     @property
     def has_deferred_messages(self) -> bool:
@@ -37,7 +36,7 @@ class MessageQueue:
         """Yield the deferred messages, then all others, including those that are sent meanwhile."""
         if self._mailboxes:
             self._selected = deque(chain(*self._mailboxes.values(), self._selected))
-            self._mailboxes, self._mailbox_message_count = {}, 0
+            self._mailboxes = {}
         for queue in (self._selected, self.inbox):
             while queue:
                 yield queue.popleft()
@@ -55,13 +54,17 @@ class MessageQueue:
             while selected:
                 yield selected.popleft()
             while inbox:
-                self._mailbox_message_count += 1
                 _, target, message = envelope = inbox.popleft()
-                mailboxes.setdefault(target, []).append(envelope)
+                if target in mailboxes:
+                    mailboxes[target].append(envelope)
+                else:
+                    mailboxes[target] = [envelope]
                 if target in priority_targets:
                     priority_queue.append(target)
+                elif type(message) is CommitNotice:
+                    notices.append(target)
                 else:
-                    (notices if type(message) is CommitNotice else stack).append(target)
+                    stack.append(target)
             if priority_queue:
                 selected += mailboxes.pop(priority_queue.popleft(), ())
             elif notices and not is_priority_only:
@@ -70,11 +73,10 @@ class MessageQueue:
                 selected += mailboxes.pop(stack.pop(), ())
             else:
                 return
-            self._mailbox_message_count -= len(selected)
 
     def discard_messages(self, targets: Set[int]) -> None:
         for target in self._mailboxes.keys() & targets:
-            self._mailbox_message_count -= len(self._mailboxes.pop(target))
+            del self._mailboxes[target]
         for queue in (self.inbox, self._selected):
             kept = [envelope for envelope in queue if envelope[1] not in targets]
             queue.clear()

@@ -6,6 +6,7 @@ has made lossy since they came up.
 """
 
 from collections.abc import Container, Iterable
+from itertools import filterfalse
 
 from meshfl.device.message_checks import check_message
 from meshfl.host.packet_exchange import FieldLinkOptions
@@ -37,17 +38,15 @@ class StreamRouter(Router):
     _last_request: Collect | Propose | None = None
 
     def start_devices(self, indexes: Iterable[int]) -> dict[int, Routes]:
-        started: dict[int, Routes] = {index: {} for index in indexes}
+        inbox, specs = self.inbox, self.specs
+        started = {index: dict.fromkeys(specs[index].neighbors, inbox) for index in indexes}
         self._routes |= started
-        inbox = self.inbox
         for index, routes in started.items():
-            for neighbor in self.specs[index].neighbors:
-                if neighbor in started:
-                    routes[neighbor] = inbox
-                elif neighbor in self._routes:
-                    routes[neighbor] = inbox
+            for neighbor in filterfalse(started.__contains__, specs[index].neighbors):
+                if neighbor in self._routes:
                     self._raise_link(neighbor, index, inbox)
                 else:
+                    routes.pop(neighbor, None)
                     self._send_to_peer((index, neighbor, LinkUp()))
         return started
 

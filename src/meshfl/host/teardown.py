@@ -4,8 +4,6 @@ Otherwise its timers retain it for up to 15 minutes, and churn grows the heap un
 collection pauses the node for most of a round.
 """
 
-from contextlib import suppress
-
 from meshfl.device.device import Device
 
 
@@ -23,7 +21,6 @@ def release_device(device: Device) -> None:
         device.chain,
         device,
     ):
-        for base in type(component).__mro__:
-            for name in vars(base).get("__slots__", ()):
-                with suppress(AttributeError):
-                    delattr(component, name)
+        for name in getattr(component, "__slots__", ()):
+            if hasattr(component, name):
+                delattr(component, name)

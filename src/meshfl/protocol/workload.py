@@ -153,9 +153,12 @@ class Platform:
     has_model: bool = True
     max_level: int = field(default_factory=lambda: levels.MAX_LEVEL)
     failed_proposer: FailedProposer | None = None
+    # Holds `location`. The devices share it, which makes their comparisons cheap.
+    own_domains: tuple[int, ...] = field(init=False)
     _provisioned_interval_seconds: float = field(init=False)
 
     def __post_init__(self) -> None:
+        self.own_domains = (self.location,)
         self._provisioned_interval_seconds = self.settings.round_interval_seconds
 
     def get_failed_proposer(self, now: float) -> FailedProposer | None:

@@ -15,6 +15,9 @@ from meshfl.rounds.model_sets import MAX_MODEL_COUNT, ModelSet, PushResult
 # The models of a taller subtree often exceed one packet, and would delay the commit at every hop.
 MAX_DEFERRED_HEIGHT = 1
 
+# Most devices never request a model, and testing one shared mapping causes no cache miss.
+_NO_REQUESTS: Mapping[bytes, dict[int, bytes]] = {}
+
 _Batch = tuple[tuple[int, ModelTransfer], ...]
 
 
@@ -43,7 +46,7 @@ class ModelCache:
         # Those of `held`.
         self.models: Mapping[bytes, Model] = self.held.by_hash
         # For each hash requested from the parent, the waiting neighbors and their bases' hashes.
-        self.requests: dict[bytes, dict[int, bytes]] = {}
+        self.requests = _NO_REQUESTS
         # Clusters whose model was forwarded to the children in the current wave.
         self.pushed_mask = 0
         # By child, the pushes that wait for `send_deferred_pushes`; None while none may wait.
@@ -88,7 +91,7 @@ class ModelCache:
         self._set_models(result.held)
         if self.requests:
             for _, model in result.models:
-                if requesters := self.requests.pop(model.hash, None):
+                if requesters := self._take_requesters(model.hash):
                     self._send_model(model, requesters)
         new_mask = result.cluster_mask & ~self.pushed_mask
         self.pushed_mask |= new_mask
@@ -138,20 +141,26 @@ class ModelCache:
             # A base that was requested earlier also arrives earlier.
             has_base = base_hash in self.models or base_hash in self.requests
             own_base_hash = base_hash if has_base else b""
-            self.requests[model_hash] = {requester: base_hash}
+            self.requests = {**self.requests, model_hash: {requester: base_hash}}
             self._port.send(self._tree.parent, ModelRequest(model_hash, own_base_hash))
 
     def handle_missing(self, missing: ModelMissing) -> None:
-        self._port.multicast(sorted(self.requests.pop(missing.model_hash, ())), missing)
+        self._port.multicast(sorted(self._take_requesters(missing.model_hash)), missing)
 
     def repeat_requests(self) -> None:
-        requests, self.requests = self.requests, {}
+        requests, self.requests = self.requests, _NO_REQUESTS
         for model_hash, requesters in requests.items():
             for requester, base_hash in requesters.items():
                 self.request_model(model_hash, requester, base_hash)
 
     def _list_routes(self) -> Mapping[int, ModelRoute]:
         return self._tree.children
+
+    def _take_requesters(self, model_hash: bytes) -> dict[int, bytes]:
+        requests = dict(self.requests)
+        requesters = requests.pop(model_hash, {})
+        self.requests = requests or _NO_REQUESTS
+        return requesters
 
     def _set_models(self, held: ModelSet) -> None:
         self.held, self.models = held, held.by_hash
