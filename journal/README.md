@@ -123,6 +123,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Signed changes from several copies of the state directory](signed-change-chain.md)
 - [Enrollments outside the chain, and revocations as sets](enrollment-bodies.md)
 - [Delivering renewed certificates](certificate-delivery.md)
+- [Rotating the certificate authority](authority-rotation.md)
 - [Trying a change of settings before it applies](settings-trial.md)
 - [Recovery after a lost quorum](recovery.md)
 - [The policy records which versions a rollback withdrew](recorded-withdrawals.md)

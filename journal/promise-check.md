@@ -435,7 +435,7 @@ No version or acknowledged reading on a surviving disk was lost, no chain forked
 Run 30's fleet was then restarted, and that disk was replaced twice more. Its listing grew by a steady 15 versions a second, including new ones, and it was ready after 76 s.
 With 10 times `FIELD_BUDGET_BYTES`, it was ready after 18 s. The manual states that rate, so neither the system nor the check's limit was changed.
 
-**Run 31 found a wrong listing, which is not fixed.** After a corruption of its store, a node listed one of its own devices as a version's only holder, although the record names three others.
+**Run 31 found a wrong listing, which was fixed later.** After a corruption of its store, a node listed one of its own devices as a version's only holder, although the record names three others.
 `ChainIndex` indexes a salvaged store again, and treats a version without its row of holders as one of release 0.4. The model was intact, and the 6 other nodes listed the right holders.
 
 **Under 5% churn, 2 of 300 epochs of 800 devices skipped a cluster** at 21a206bb, on the same cores. That history was not kept. Two further runs skipped none in their first 237 and 166 epochs, and

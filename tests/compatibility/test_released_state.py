@@ -127,6 +127,14 @@ def test_released_operator_directory_signs_further_changes(fleet):
 
 
 @pytest.mark.parametrize("fleet", RELEASES[1:], indirect=True)
+def test_a_released_fleet_moves_to_a_new_authority(fleet):
+    fleet.start_all()
+    assert "3 of 3" in run_command("ca", "rotate", "--state", fleet.state).output
+    fleet.kill_nodes(*NODES)
+    shutil.rmtree(fleet.get_directory(1) / "data")
+    fleet.start_all()
+
+
 def test_a_released_backup_catches_up_and_released_directives_stay_in_effect(fleet):
     shutil.rmtree(fleet.get_directory(0) / "data")
     shutil.copytree(fleet.directory / "backup", fleet.get_directory(0) / "data")

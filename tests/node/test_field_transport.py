@@ -164,6 +164,25 @@ def test_handshake_survives_the_loss_of_any_flight(fleet, monkeypatch, lost_inde
     uvloop.run(run_scenario())
 
 
+@pytest.mark.parametrize("lost_index", range(7))
+def test_flights_with_endorsements_survive_the_loss_of_any_datagram(fleet, monkeypatch, lost_index):
+    monkeypatch.setattr(field_peer, "DIAL_DEMAND_SECONDS", TIMEOUT_SECONDS)
+    with open_operator_state(fleet.state) as state:
+        authority = state.authority.create_successor().create_successor()
+        for node, record in enumerate(state.registry.nodes):
+            write_history(authority.history, directory := fleet.get_directory(node))
+            (directory / "node.crt").write_bytes(issue_certificate(authority, record))
+
+    async def run_scenario():
+        sender, relay, receiver = await create_relayed_pair(fleet, [lost_index])
+        await sender.deliver_frame(receiver, b"request")
+        await receiver.deliver_frame(sender, b"reply")
+        handshakes = [data for data in relay.datagrams if data[0] & ~1 == DatagramKind.HANDSHAKE]
+        assert len(handshakes) >= 6
+
+    uvloop.run(run_scenario())
+
+
 def test_flights_with_a_long_host_name_are_split(fleet):
     with open_operator_state(fleet.state) as state:
         for node, record in enumerate(state.registry.nodes):

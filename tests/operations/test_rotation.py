@@ -1,8 +1,11 @@
 """`meshfl ca rotate` through one gateway, on real nodes that run from copies of their files."""
 
+import math
 import shutil
 import ssl
 from contextlib import closing
+from itertools import count
+from pathlib import Path
 
 import pytest
 from msgspec import json, msgpack
@@ -26,6 +29,8 @@ from tests.operations.test_renewal import wait_for_absence
 from tests.regions.support import TownFleet
 from tests.support.commands import BackgroundCommand, run_command, run_json
 from tests.support.waiting import wait_until
+
+CRASH_CODE = 99
 
 
 def select_gateway(fleet, node=0):
@@ -140,8 +145,11 @@ def test_enrollments_and_blank_disks_work_across_two_rotations(create_fleet, tra
     fleet.start_all()
     state, gateway = fleet.state, select_gateway(fleet)
     neighbors = "--neighbors", ",".join(map(fleet.get_device_id, (0, 1)))
-    # Its node starts only after both rotations.
-    run_device_command(state, "enroll", "early", *neighbors, *gateway)
+    # Its node starts only after both rotations, and no neighbor has its body until then.
+    with open_operator_state(state) as operator:
+        enroll_devices(operator, [NewDevice("early", neighbors[1].split(","))])
+        operator.registry.unpublished_enrollments = []
+        operator.save_registry()
     early_directory = shutil.copytree(fleet.get_directory(5), fleet.directory / "early")
     revoked_directory = shutil.copytree(fleet.get_directory(4), fleet.directory / "revoked")
     revoked_client = fleet.get_client(4)
@@ -162,13 +170,13 @@ def test_enrollments_and_blank_disks_work_across_two_rotations(create_fleet, tra
     fleet.start_node(6)
     fleet.wait_for_new_version(0, 1, 2, 3)
     wait_until(lambda: fleet.get_client(0).get_fleet().roster_size == 6)
-    count = fleet.get_client(0).get_changes(0, limit=0).change_count
+    change_count = fleet.get_client(0).get_changes(0, limit=0).change_count
     for node in (1, 5, 6):
-        assert fleet.get_client(node).get_changes(0, limit=0).change_count == count
+        assert fleet.get_client(node).get_changes(0, limit=0).change_count == change_count
     assert read_history(early_directory).retirement.count == 2
     revoked = Credentials(revoked_directory).certificate
     assert not read_history(state / "operator").has_issued(revoked.der_bytes)
-    assert wait_until(lambda: revoked_client.get_changes(0, limit=0)).change_count < count
+    assert wait_until(lambda: revoked_client.get_changes(0, limit=0)).change_count < change_count
     fleet.kill_nodes(4)
     fleet.check_histories()
 
@@ -210,6 +218,35 @@ def test_a_running_node_that_cannot_store_its_certificate_delays_the_retirement(
         assert (directory / "ca.crt").read_text().count("BEGIN") == 1
     wait_for_retirement(fleet, state, range(3))
     fleet.check_histories()
+
+
+@pytest.mark.parametrize("sizes", [[3], [3, 3]])
+def test_the_command_is_resumed_after_a_crash_before_any_write(tmp_path, monkeypatch, sizes):
+    replace_file, remaining_counts = Path.replace, [math.inf]
+
+    def replace_or_crash(path, target):
+        remaining_counts[0] -= 1
+        if remaining_counts[0] < 0:
+            raise SystemExit(CRASH_CODE)
+        return replace_file(path, target)
+
+    bridges = [((0, 0), (1, 0))][: len(sizes) - 1]
+    with closing(TownFleet(tmp_path, sizes, len(sizes), bridges)) as fleet:
+        fleet.start_all()
+        state = copy_state(fleet)
+        monkeypatch.setattr(Path, "replace", replace_or_crash)
+        for write_count in count():
+            remaining_counts[0] = write_count
+            exit_code, remaining_counts[0] = run_rotate(fleet, state).exit_code, math.inf
+            if exit_code != CRASH_CODE:
+                break
+            options = "--wait", 0, "--state", state, *select_gateway(fleet)
+            assert run_command("fleet", "resume", *options).exit_code == 0
+            assert run_rotate(fleet, state).exit_code == 0
+            wait_for_retirement(fleet, state, range(len(sizes)))
+        assert exit_code == 0 and write_count > 10
+        fleet.kill_nodes(*fleet.processes)
+        fleet.start_all()
 
 
 def test_a_rotation_needs_a_running_node_and_else_changes_nothing(create_fleet):

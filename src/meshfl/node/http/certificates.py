@@ -7,6 +7,7 @@ from meshfl.client.certificates import CERTIFICATE_PATH, CertificateDelivery, Ce
 from meshfl.errors import InputError
 from meshfl.inspection.wire.messages import RegionRequest
 from meshfl.node.assembly import Node
+from meshfl.node.credentials import NodeCertificate
 from meshfl.node.http.forwarding import relay_request
 from meshfl.node.http.mesh_queries import MeshQueries
 from meshfl.node.http.requests import BodyReader, build_json, decode_body
@@ -35,8 +36,15 @@ class CertificateHandlers:
             return await relay_request(query, self._queries, f"device index {delivery.index}")
         if is_own := renewed.name == node.config.name:
             node.renewals.install_certificate(renewed)
-        elif renewed.name in node.changes.get_peers(node.config.name, node.config.peers):
+        elif self._may_be_peer(renewed):
             await node.renewals.hold_certificate(renewed)
         else:
             raise InputError(f"{renewed.name} is no peer of {node.config.name}")
         return build_json(CertificateReceipt(is_own))
+
+    def _may_be_peer(self, certificate: NodeCertificate) -> bool:
+        """The neighbors of an enrolled node learn of it only at its first start."""
+        node = self._node
+        if certificate.name in node.changes.get_peers(node.config.name, node.config.peers):
+            return True
+        return not any(index in node.host.newest_epoch.roster for index in certificate.devices)
