@@ -181,6 +181,39 @@ def test_enrollments_and_blank_disks_work_across_two_rotations(create_fleet, tra
     fleet.check_histories()
 
 
+@pytest.mark.parametrize("transport", ["dtls", "stream"])
+def test_a_node_that_the_old_key_has_misled_misleads_no_other(create_fleet, transport):
+    fleet = create_fleet(5, 5, "uniform", transport)
+    fleet.start_all()
+    state, victim_id = copy_state(fleet), fleet.get_device_id(1)
+    old_state = copy_operator(state, "old")
+    fleet.kill_nodes(4)
+    wait_for_absence(fleet, 1)
+    assert "is retired" in run_rotate(fleet, state, "--force").output
+    wait_for_retirement(fleet, state, range(4))
+    fleet.kill_nodes(0, 1, 2, 3)
+    fleet.start_node(4)
+    wait_until(fleet.get_client(4).list_devices)
+    run_device_command(old_state, "revoke", victim_id, *select_gateway(fleet, 4))
+    for node in range(4):
+        fleet.start_node(node)
+    wait_until(lambda: fleet.get_client(4).get_changes(0, limit=0).conflict)
+    with pytest.raises(InputError, match="no node can undo"):
+        run_device_command(state, "publish", "--keep", "fleet", *select_gateway(fleet, 4))
+    run_device_command(state, "publish", "--keep", "local", *select_gateway(fleet, 4))
+    wait_until(lambda: fleet.get_client(1).get_changes(0, limit=0).term == 1)
+
+    fleet.kill_nodes(4)
+    shutil.rmtree(fleet.get_directory(4) / "data")
+    for name in ("authorities.json", "ca.crt", "node.crt"):
+        shutil.copy(state / "node-4" / name, fleet.get_directory(4))
+    fleet.start_node(4)
+    fleet.wait_for_new_version(*range(5))
+    assert fleet.get_device_id(1) == victim_id
+    assert not fleet.get_client(0).get_changes(0, limit=0).branch_revocations
+    fleet.check_histories()
+
+
 def test_a_rotation_keeps_all_links_and_the_remote_api(create_fleet):
     fleet = create_fleet(6, 3)
     fleet.enable_remote_api()
