@@ -126,7 +126,6 @@ def test_released_operator_directory_signs_further_changes(fleet):
     assert wait_until(lambda: fleet.get_client(0).get_device("later").epoch)
 
 
-@pytest.mark.parametrize("fleet", RELEASES[1:], indirect=True)
 def test_a_released_fleet_moves_to_a_new_authority(fleet):
     fleet.start_all()
     assert "3 of 3" in run_command("ca", "rotate", "--state", fleet.state).output
@@ -135,6 +134,7 @@ def test_a_released_fleet_moves_to_a_new_authority(fleet):
     fleet.start_all()
 
 
+@pytest.mark.parametrize("fleet", RELEASES[1:], indirect=True)
 def test_a_released_backup_catches_up_and_released_directives_stay_in_effect(fleet):
     shutil.rmtree(fleet.get_directory(0) / "data")
     shutil.copytree(fleet.directory / "backup", fleet.get_directory(0) / "data")
