@@ -21,7 +21,7 @@ from msgspec import json
 from threadpoolctl import threadpool_limits
 
 from meshfl.faults.schedule import Outage, get_target_groups
-from meshfl.membership import membership
+from meshfl.membership import deferred_labels
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator import region_campaign
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
@@ -31,8 +31,8 @@ PROGRESS_INTERVAL = 1000
 
 
 def defer_first_count(set_attribute=setattr):
-    """Make a small fleet commit its first models before its first count, as a large one does."""
-    set_attribute(membership, "MAX_IMMEDIATE_LABEL_COUNT", 0)
+    """Make a small fleet fill its member table after its first models, as a large one does."""
+    set_attribute(deferred_labels, "MAX_LABELS_PER_EPOCH", 16)
 
 
 def get_case_options(arguments):
@@ -149,7 +149,7 @@ def main():
         "--aggregation-mode", choices=get_args(AggregationMode), default="shared-tree"
     )
     parser.add_argument(
-        "--defer-count", action="store_true", help="count the members late, as a large fleet does"
+        "--defer-count", action="store_true", help="label the members late, as a large fleet does"
     )
     parser.add_argument(
         "--partial-drift",

@@ -1,5 +1,7 @@
 """Devices that stop once the first partition is committed count toward their cluster's majority."""
 
+from itertools import product
+
 import pytest
 
 from meshfl.protocol.history import Save
@@ -14,10 +16,6 @@ from tests.support.simulated_fleet import (
     start_simulation,
 )
 from verification.fault_campaign import defer_first_count
-
-NO_CHOICE_WAVE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/complete-member-table.md"
-)
 
 
 def list_paused_clusters(profile, seconds, select_stopped):
@@ -35,25 +33,23 @@ def list_paused_clusters(profile, seconds, select_stopped):
     return smallest_id, cluster_ids - saved_ids
 
 
-@pytest.mark.parametrize(
-    ("profile", "seconds", "is_deferred"),
-    [
-        ("lan", 8, False),
-        pytest.param("lan", 8, True, marks=NO_CHOICE_WAVE),
-        pytest.param("wisun-150", 60, False, marks=NO_CHOICE_WAVE),
-    ],
-)
-def test_a_cluster_that_loses_its_majority_after_epoch_1_pauses(
-    profile, seconds, is_deferred, monkeypatch
-):
+@pytest.fixture(params=product([("lan", 8), ("wisun-150", 60)], [False, True]), ids=str)
+def profile_and_seconds(request, monkeypatch):
+    result, is_deferred = request.param
     if is_deferred:
         defer_first_count(monkeypatch.setattr)
+    return result
+
+
+def test_a_cluster_that_loses_its_majority_after_epoch_1_pauses(profile_and_seconds):
     smallest_id, paused_ids = list_paused_clusters(
-        profile, seconds, lambda members: members[len(members) // 2 :]
+        *profile_and_seconds, lambda members: members[len(members) // 2 :]
     )
     assert paused_ids == {smallest_id}
 
 
-def test_a_cluster_that_keeps_a_bare_majority_after_epoch_1_trains():
-    _, paused_ids = list_paused_clusters("lan", 8, lambda members: members[len(members) // 2 + 1 :])
+def test_a_cluster_that_keeps_a_bare_majority_after_epoch_1_trains(profile_and_seconds):
+    _, paused_ids = list_paused_clusters(
+        *profile_and_seconds, lambda members: members[len(members) // 2 + 1 :]
+    )
     assert not paused_ids

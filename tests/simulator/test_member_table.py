@@ -2,15 +2,15 @@
 
 import operator
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
-from msgspec import structs
 
 from meshfl.faults.actions import SetDeviceRunning
-from meshfl.membership.bootstrap import plan_first_members
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.protocol.history import Decide, Propose, Serve
 from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.records import decode_indexes
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (
@@ -117,9 +117,12 @@ def test_a_large_fleet_on_field_links_serves_first_and_then_counts_exactly(monke
     defer_first_count(monkeypatch.setattr)
     fleet = LightFleet(60, 6, 2, round_interval_seconds=300)
     with start_simulation(fleet, "wisun-150") as simulation:
-        simulation.run_for(600)
+        simulation.run_for(1800)
         records = [e.event for e in simulation.entries if isinstance(e.event, Propose)]
-        assert [record.is_bootstrapping for record in records[:3]] == [True, True, False]
+        counts = [len(decode_indexes(record.unlabeled)) for record in records[:7]]
+        assert counts[:2] == [60, 60] and counts[-1] == 0
+        assert all(0 <= earlier - later <= 16 for earlier, later in pairwise(counts))
+        assert {sum(head.member_count for head in record.heads) for record in records} == {60}
         assert {head.round for head in records[1].heads} == {1}
         expected = count_running_members(simulation)
         set_running(simulation, list(range(50, 60)), False)
@@ -190,11 +193,5 @@ def test_no_count_is_too_low_with_signatures_between_clusters(is_deferred, monke
 
 
 def test_the_minority_check_finds_an_estimate_that_is_too_low(monkeypatch):
-    def keep_estimates(head, attendance):
-        entries, table = plan_first_members(head, attendance)
-        pairs = zip(entries, head.record.clusters, strict=True)
-        return tuple(structs.replace(e, member_count=old.member_count) for e, old in pairs), table
-
-    defer_first_count(monkeypatch.setattr)
-    monkeypatch.setattr("meshfl.membership.planner.plan_first_members", keep_estimates)
+    monkeypatch.setattr("meshfl.membership.bootstrap.has_first_choice_wave", lambda *_: False)
     assert find_violations_with_partial_drift().keys() == {"undercount"}

@@ -2,11 +2,12 @@
 
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from meshfl.device.device import Device
 from meshfl.membership.bootstrap import add_first_partition
 from meshfl.membership.member_entries import count_serving_members
-from meshfl.membership.membership import is_count_deferred
+from meshfl.membership.table_updates import select_unlabeled
 from meshfl.protocol.history import Save, WaveEnd
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import encode_indexes
@@ -28,7 +29,7 @@ from verification.fault_campaign import defer_first_count
 @pytest.fixture(params=[False, True], autouse=True)
 def is_deferred(request, monkeypatch):
     """As on field links, the first partition has no choice wave."""
-    monkeypatch.setattr("meshfl.membership.planner.has_first_choice_wave", lambda *_: False)
+    monkeypatch.setattr("meshfl.membership.bootstrap.has_first_choice_wave", lambda *_: False)
     if request.param:
         defer_first_count(monkeypatch.setattr)
     return request.param
@@ -48,9 +49,13 @@ def run_until_partition(simulation, previous=b""):
     assert simulation.run_until(lambda: get_newest_epoch(simulation).partition != previous, 60)
 
 
+def is_labeled(epoch):
+    return not select_unlabeled(epoch.member_table)
+
+
 def run_until_counted(simulation):
     run_until_partition(simulation)
-    assert simulation.run_until(lambda: not get_newest_epoch(simulation).is_bootstrapping, 60)
+    assert simulation.run_until(lambda: is_labeled(get_newest_epoch(simulation)), 60)
 
 
 @pytest.mark.parametrize("epoch_number", [1, 2, 3])
@@ -62,10 +67,7 @@ def test_a_node_that_dies_in_a_first_epoch_pauses_no_cluster(epoch_number):
         set_running(simulation, dead, False)
         simulation.run_for(8)
         counts = get_recorded_counts(simulation)
-        # A dead device is counted if its request to join had left before it stopped.
-        epoch = get_newest_epoch(simulation)
-        labeled_count = sum(epoch.get_label(index) < len(counts) for index in dead)
-        assert sum(counts.values()) == 480 + labeled_count
+        assert sum(counts.values()) == 600
         assert {e.event.cluster_id for e in collect_entries(simulation, 2, Save)} == counts.keys()
         set_running(simulation, dead, True)
         simulation.run_for(5)
@@ -85,20 +87,34 @@ def test_the_first_models_take_no_choice_wave():
     assert {e.version for e in events if isinstance(e, Save) and e.round == 1} == {2}
 
 
-def test_a_device_that_restarts_during_the_first_count_is_counted_once():
+def test_a_device_that_restarts_before_it_has_a_label_is_counted_once():
     with start_simulation(LightFleet(100, 5, 3), "wisun-150") as simulation:
+        check = MinorityCheck(simulation)
         run_until_partition(simulation)
-        assert simulation.run_until(lambda: not is_count_deferred(get_newest_epoch(simulation)), 60)
+        counts = get_recorded_counts(simulation)
         for index in range(99, 0, -1):
             for is_running in (False, True):
                 set_running(simulation, [index], is_running)
             simulation.run_for(0.5)
-            if not (epoch := get_newest_epoch(simulation)).is_bootstrapping:
-                break
-        counts = [entry.member_count for entry in epoch.record.clusters]
-        assert index < 99 and counts == list(map(epoch.member_table.count, range(len(counts))))
+            assert get_recorded_counts(simulation) == counts
         simulation.run_for(300)
-        assert get_true_counts(simulation) == get_recorded_counts(simulation)
+        assert is_labeled(get_newest_epoch(simulation))
+        assert get_true_counts(simulation) == get_recorded_counts(simulation) == counts
+    assert not check.violations
+    check_promises(simulation)
+
+
+def test_a_blackout_before_the_first_commit_counts_no_device_twice():
+    with start_simulation(LightFleet(100, 5, 3), "wisun-150") as simulation:
+        check = MinorityCheck(simulation)
+        run_until_partition(simulation)
+        counts = get_recorded_counts(simulation)
+        set_running(simulation, list(range(100)), False)
+        set_running(simulation, list(range(90)), True)
+        simulation.run_for(300)
+        assert get_recorded_counts(simulation) == counts
+        assert sum(bool(status.serving) for status in simulation.get_statuses().values()) == 90
+    assert not check.violations
     check_promises(simulation)
 
 
@@ -115,9 +131,10 @@ def test_the_first_count_includes_the_devices_without_a_signature(monkeypatch):
         entries = get_newest_epoch(simulation).record.clusters
         simulation.run_for(3)
         assert {e.head.cluster_id: e.member_count for e in entries} == get_true_counts(simulation)
+    assert encode_indexes(range(0, 90, 3)) in [entry.provisional for entry in entries]
 
 
-def test_devices_that_die_after_the_survey_are_counted_once_they_return():
+def test_devices_that_die_after_the_survey_are_counted_once():
     with start_simulation(LightFleet(100, 5, 3)) as simulation:
         check, dead = MinorityCheck(simulation), list(range(85, 100))
 
@@ -127,8 +144,9 @@ def test_devices_that_die_after_the_survey_are_counted_once_they_return():
 
         assert simulation.run_until(is_surveyed, 60)
         set_running(simulation, dead, False)
-        run_until_counted(simulation)
-        assert sum(get_recorded_counts(simulation).values()) == 85
+        simulation.run_for(20)
+        assert select_unlabeled(get_newest_epoch(simulation).member_table) == BitMap(dead)
+        assert sum(get_recorded_counts(simulation).values()) == 100
         set_running(simulation, dead, True)
         simulation.run_for(8)
         assert get_recorded_counts(simulation) == get_true_counts(simulation)

@@ -3,9 +3,9 @@
 A device whose cluster is unknown counts as an absent member of every cluster. No proposer can know
 of a device's move before a collect wave hears it, so until then it counts in both clusters.
 
-After an upgrade, a device without a label cannot be subtracted from the cluster that counts it.
-So a count may have a surplus: one for each such device that joins a cluster, is revoked, or cannot
-report its former cluster in a repartition.
+A device without a label cannot be subtracted from the cluster that counts it. So a count may have a
+surplus: one for each such device that joins a cluster, is revoked, or cannot report its former
+cluster in a repartition, and each that the first survey counted beyond the cluster's commits.
 """
 
 from collections.abc import Iterator
@@ -39,8 +39,7 @@ def recount_members(
 ) -> Iterator[tuple[Propose, list[ClusterRecount], int]]:
     """Yield each record but the first, its clusters, and the highest valid sum of their counts.
 
-    A record has no clusters here if it has a new partition, if its parent is bootstrapping, or
-    if its parent's history is lost.
+    A record has no clusters here if it has a new partition, or if its parent's history is lost.
     """
     all_voters = evidence.merge_voters("confirmed")
     # By cluster number, so that absent members stay counted across a rename.
@@ -72,8 +71,6 @@ def recount_members(
         surplus += len(unlabeled & joining | (unlabeled - expand_ranges(record.roster)))
         if record.parent_hash != parent.epoch_hash:
             members, known, current, surplus = {}, BitMap(), {}, len(roster)
-        elif parent.is_bootstrapping:
-            members, known, current = {}, BitMap(), {}
         elif record.partition_hash != parent.partition_hash:
             # A device may be counted in a cluster that it chose and never commits.
             known -= evidence.choosers.get(record.partition_hash, assigned)
@@ -82,6 +79,8 @@ def recount_members(
             known -= BitMap().union(*(members[number] for number in ended))
             current = {}
             surplus += len(unlabeled - (reported & decode_indexes(record.unlabeled)))
+        if record.unlabeled and record.heads and not parent.heads:
+            surplus = _count_survey_surplus(evidence, record)
         recounts = []
         for head in (head for head in record.heads if head.cluster_id in current):
             possible = members[get_cluster_number(head.cluster_id)] | (roster - known - learners)
@@ -94,14 +93,22 @@ def recount_members(
         yield record, recounts, _count_devices(record) + surplus * len(record.heads)
 
 
+def _count_survey_surplus(evidence: Evidence, record: Propose) -> int:
+    """On field links, a survey counts a subtree twice if its acknowledgment is lost."""
+    surpluses = [0]
+    for head in record.heads:
+        commit = Commit(record.epoch, record.epoch_hash, head.cluster_id)
+        surpluses.append(head.member_count - len(evidence.commits.devices.get(commit, ())))
+    return max(surpluses)
+
+
 def _count_devices(record: Propose) -> int:
     """A joiner counts twice."""
     return len(expand_ranges(record.roster)) + len(_list_joiners(record))
 
 
 def list_learners(record: Propose) -> BitMap:
-    self_assigned = BitMap(() if record.is_bootstrapping else decode_indexes(record.self_assigned))
-    return self_assigned.union(*(decode_indexes(head.learners) for head in record.heads))
+    return BitMap().union(*(decode_indexes(head.learners) for head in record.heads))
 
 
 def _list_joiners(record: Propose) -> BitMap:
@@ -117,7 +124,7 @@ def check_member_counts(evidence: Evidence, log: EpochLog, findings: Findings) -
         has_upper_bounds = has_upper_bounds and bool(record.unlabeled)
         has_upper_bounds |= is_earlier_release and not record.settings
         previous_bounds, bounds = bounds, {}
-        if is_earlier_release or record.is_bootstrapping:
+        if is_earlier_release:
             continue
         if has_upper_bounds:
             # Only a device without a label may count in every cluster.

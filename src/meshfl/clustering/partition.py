@@ -73,6 +73,9 @@ class Partition:
     weights: Floats
     biases: Floats
 
+    def get_largest_id(self) -> str:
+        return self.cluster_ids[self.member_counts.index(max(self.member_counts))]
+
     def score_landmarks(self, points: Floats) -> Floats:
         """Return each point's squared distance to each landmark, minus its own squared norm."""
         scores: Floats = points.dot(self.weights) + self.biases

@@ -1,13 +1,12 @@
 """History events that describe epoch records."""
 
 import numpy as np
-from pyroaring import AbstractBitMap, BitMap
+from pyroaring import AbstractBitMap
 
 from meshfl.groups.catalog import list_group_ids
 from meshfl.membership.locks import Lock, get_lock
-from meshfl.membership.table_updates import select_labeled
+from meshfl.membership.table_updates import select_unlabeled
 from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose, Save
-from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN
 from meshfl.protocol.policy import MODEL_SETTINGS
 from meshfl.protocol.records import Ballot, Epoch, decode_indexes, encode_indexes
 from meshfl.protocol.settings import FleetSettings
@@ -41,7 +40,6 @@ def describe_proposal(epoch: Epoch, settings: FleetSettings) -> Propose:
     )
     settings = policy.override_settings(settings)
     setting_names = sorted({*MODEL_SETTINGS, *policy.select_known_settings()})
-    self_assigned = select_labeled(epoch.member_table, SELF_ASSIGNED)
     return Propose(
         epoch.number,
         epoch.hex_hash,
@@ -52,11 +50,9 @@ def describe_proposal(epoch: Epoch, settings: FleetSettings) -> Propose:
         epoch.number - record.last_gap[0] - 1 if record.last_gap[1] == epoch.number else 0,
         tuple(sorted(frozen_ids)),
         settings.round_interval_seconds,
-        encode_indexes(select_labeled(epoch.member_table, UNKNOWN)),
+        encode_indexes(select_unlabeled(epoch.member_table)),
         tuple((name, getattr(settings, name)) for name in setting_names),
         policy.min_version,
-        encode_indexes(self_assigned - BitMap(epoch.joiner_labels)),
-        epoch.is_bootstrapping,
         epoch.starts_generation,
     )
 

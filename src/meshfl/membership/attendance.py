@@ -3,30 +3,42 @@
 from msgspec.structs import replace
 
 from meshfl.consensus.quorum import VoterStatus, encode_vote
+from meshfl.membership.deferred_labels import list_deferred_devices
 from meshfl.membership.membership import Membership
-from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN
+from meshfl.protocol.member_table import SELF_ASSIGNED, UNLABELED
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.votes import Votes
 
 
-def add_attendance(vote: Votes, membership: Membership, head: Epoch, is_confirmed: bool) -> Votes:
-    """Return the granted `vote` with the device's request to join, and its label if that is needed.
+def add_attendance(
+    vote: Votes, membership: Membership, head: Epoch, is_confirmed: bool, has_field_links: bool
+) -> Votes:
+    """Return the granted `vote` with the device's request to join, and its label if that is due.
 
     `is_confirmed` means that the boot is confirmed, as a member or a learner of a cluster.
     """
     index = membership.index
     label = head.get_label(index)
     # A mover's label changes with its first confirmed vote, so only a confirmed member may move.
-    may_ask = is_confirmed or not membership.is_counted or label == SELF_ASSIGNED
-    target = membership.choose_target(head) if may_ask else None
-    unlabeled_id = membership.get_counted_cluster(head) if label == UNKNOWN else None
-    if unlabeled_id or target:
+    may_ask = is_confirmed or not membership.is_counted
+    target = requested_id = membership.choose_target(head) if may_ask else None
+    reported_id = None
+    if label == SELF_ASSIGNED and membership.has_lost_first_signature():
+        reported_id, requested_id = target, None
+    elif label in UNLABELED and (
+        target or index not in list_deferred_devices(head, has_field_links)
+    ):
+        reported_id = membership.get_counted_cluster(head)
+        if label == SELF_ASSIGNED and membership.is_signature_known and not membership.signature:
+            # It makes the member provisional.
+            requested_id = target or reported_id
+    if reported_id or requested_id:
         device = encode_vote(index, VoterStatus.CONFIRMED)
-        request = None if target is None else {head.cluster_indexes[target]: device}
+        request = None if requested_id is None else {head.cluster_indexes[requested_id]: device}
         is_selected = membership.signature is not None and target == membership.own_cluster_id
         vote = replace(
             vote,
-            members={head.cluster_indexes[unlabeled_id]: device} if unlabeled_id else None,
+            members={head.cluster_indexes[reported_id]: device} if reported_id else None,
             joiners=request if is_selected else None,
             learners=None if is_selected else request,
         )

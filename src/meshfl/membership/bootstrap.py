@@ -1,42 +1,49 @@
-"""A large or radio fleet's first partition, which a collect wave counts instead of a choice wave.
+"""Counts a fleet's first partition from its survey, so that the first models need no choice wave.
 
-No count is too low, since a SELF_ASSIGNED device is a member of no count. For example, epoch 1 has
-100 such devices and estimated counts. They train, and 90 ask to join with their votes. Epoch 2 has
-the first versions and counts exactly those 90. The other 10 are learners until they join.
+Every surveyed device is counted from epoch 1 on, in the cluster that its surveyed signature
+selects. For example, epoch 1 has 100 SELF_ASSIGNED devices, and counts 60 and 40. If 20 of the 40
+are then cut off, their cluster pauses. The labels follow; see meshfl.membership.deferred_labels.
 """
 
 from msgspec.structs import replace
-from pyroaring import AbstractBitMap, BitMap
+from pyroaring import AbstractBitMap
 
+from meshfl.clustering.assignment import count_assignments
 from meshfl.clustering.partition import decode_partition
 from meshfl.consensus.events import ProposeRecord
-from meshfl.membership.member_entries import Attendance, list_requests
-from meshfl.membership.membership import is_count_deferred
-from meshfl.membership.table_updates import select_labeled, update_table
+from meshfl.membership import deferred_labels
+from meshfl.membership.table_updates import update_table
+from meshfl.membership.wire.reports import Survey
 from meshfl.protocol.member_table import SELF_ASSIGNED
-from meshfl.protocol.records import ClusterEntry, Epoch, Version, encode_indexes
+from meshfl.protocol.records import ClusterEntry, Epoch, Version
+
+# On field links, a choice wave and its labels add about 40% to the time to a first model up to
+# this size. With 400,000 devices, they would double it.
+MAX_FIELD_CHOICE_COUNT = 65_536
 
 
-def has_first_choice_wave(head: Epoch, has_field_links: bool) -> bool:
-    """Return whether a choice wave counts the first partition, which then needs no estimates.
-
-    Only then does a member that is cut off after epoch 1 count toward its cluster's majority. On
-    field links, or in a large fleet, the wave would delay the first models too much.
-    """
-    return not (has_field_links or is_count_deferred(head))
+def has_first_choice_wave(head: Epoch, has_field_links: bool, is_ambiguous: bool) -> bool:
+    """`is_ambiguous` means that the survey's summary does not determine the counts."""
+    if has_field_links:
+        return is_ambiguous and len(head.roster) <= MAX_FIELD_CHOICE_COUNT
+    return is_ambiguous or len(head.roster) <= deferred_labels.MAX_LABELS_PER_EPOCH
 
 
 def add_first_partition(
     record: ProposeRecord,
     head: Epoch,
     partition: bytes,
+    survey: Survey,
     surveyed: AbstractBitMap,
-    missing_count: int,
-) -> ProposeRecord:
-    """`missing_count` of the `surveyed` devices have no signature, and so the largest cluster."""
+    has_field_links: bool,
+) -> ProposeRecord | None:
+    """Return `record` with `partition`, or None if a choice wave must count the members."""
+    assert survey.summary is not None
+    counts, is_ambiguous = count_assignments(partition, survey.summary)
+    if has_first_choice_wave(head, has_field_links, is_ambiguous):
+        return None
     rule = decode_partition(partition)
-    counts = list(rule.member_counts)
-    counts[counts.index(max(counts))] += missing_count
+    counts[rule.cluster_ids.index(rule.get_largest_id())] += survey.missing_count
     return replace(
         record,
         partition=partition,
@@ -44,28 +51,3 @@ def add_first_partition(
         unsurveyed=b"",
         member_table=update_table(head, record.roster, {SELF_ASSIGNED: surveyed}),
     )
-
-
-def plan_first_members(
-    head: Epoch, attendance: Attendance
-) -> tuple[tuple[ClusterEntry, ...], bytes]:
-    """Return the cluster entries and the member table after the bootstrapping `head`."""
-    roster, entries = attendance.devices, head.record.clusters
-    requests = {index: list_requests(attendance, index) & roster for index in range(len(entries))}
-    requesting = BitMap().union(*requests.values())
-    # After a blackout, most devices may answer before they have their signatures.
-    is_counting = not is_count_deferred(head) and 2 * len(requesting) > len(roster)
-    table = update_table(head, roster, requests if is_counting else {SELF_ASSIGNED: requesting})
-    planned = []
-    for index, entry in enumerate(entries):
-        entry = replace(entry, answered_count=attendance.answered_counts.get(index, 0))
-        if is_counting:
-            members = select_labeled(table, index)
-            entry = replace(
-                entry,
-                member_count=len(members),
-                previous_count=entry.member_count if entry.member_count > len(members) else 0,
-                provisional=encode_indexes(members - attendance.joiners.get(index, BitMap())),
-            )
-        planned.append(entry)
-    return tuple(planned), table

@@ -18,7 +18,7 @@ from meshfl.membership.locks import select_closed_ids, select_locked_ids
 from meshfl.membership.member_entries import count_unlabeled_members, set_learners
 from meshfl.membership.membership import Membership
 from meshfl.membership.table_updates import repartition_table, select_labeled
-from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
+from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN, UNLABELED
 from meshfl.protocol.records import ClusterEntry, Epoch, Version, decode_indexes, encode_indexes
 from meshfl.protocol.votes import Votes
 
@@ -32,7 +32,7 @@ def build_choice(
     device = encode_vote(membership.index, VoterStatus.CONFIRMED)
     own = {cluster_index: device}
     # As in a collect wave, no lock excludes a device that may be a member without knowing it.
-    may_return = not membership.is_counted and head.get_label(membership.index) == UNKNOWN
+    may_return = not membership.is_counted and head.get_label(membership.index) in UNLABELED
     is_excluded = is_newcomer and cluster_id in select_closed_ids(head, partition)
     is_excluded &= not may_return
     former_id = None if membership.is_learner else membership.get_counted_cluster(head)

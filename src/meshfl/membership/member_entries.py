@@ -1,7 +1,7 @@
 """Turns a collect wave's attendance into the next member table, joiners, learners and counts.
 
-A cluster's count is the number of its labels and joiners. Only after an upgrade can it also include
-devices whose label is UNKNOWN. Those report their clusters in the first wave that reaches them.
+A cluster's count is the number of its labels and joiners. After the first survey or an upgrade, it
+also includes unlabeled devices: the rest of its previous count, as far as any are left.
 """
 
 from collections.abc import Mapping, Sequence
@@ -12,8 +12,8 @@ from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.membership.locks import admits_members
-from meshfl.membership.table_updates import group_by_label, update_table
-from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, UNCOUNTED, UNKNOWN
+from meshfl.membership.table_updates import group_by_label, select_unlabeled, update_table
+from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Epoch, decode_indexes, encode_indexes
 
@@ -27,9 +27,9 @@ class Attendance(NamedTuple):
     answered_counts: Mapping[int, int]
     # The devices that ask to join.
     joiners: Mapping[int, AbstractBitMap] = {}
-    # The members whose label is UNKNOWN.
+    # The unlabeled members that report their cluster.
     reported: Mapping[int, AbstractBitMap] = {}
-    # Those that ask to join, and may have no signature.
+    # Those that ask to join or report, and may have no signature.
     provisional: Mapping[int, AbstractBitMap] = {}
     # The new devices that the roster cannot admit yet. They may be learners.
     unadmitted: AbstractBitMap = NO_DEVICES
@@ -48,13 +48,18 @@ def plan_members(
     old_groups, groups = group_by_label(head.member_table), group_by_label(table)
     # A device stays a joiner until it has voted as a confirmed member.
     waiting = [(joiners - attendance.heard) & roster for joiners in listed]
-    removed = head.roster - roster
+    removed, unlabeled = head.roster - roster, select_unlabeled(table)
+    # A member that reports its cluster without a signature is provisional, and asks for nothing.
+    defaulting = {i: _get_set(attendance.provisional, i) for i in clusters}
+    requests = {i: defaulting[i] - _get_set(attendance.reported, i) for i in clusters}
     entries = []
     for index, entry in enumerate(head.record.clusters):
         answered_count = attendance.answered_counts.get(index, 0)
         former_members = _get_set(old_groups, index) | listed[index]
         known = former_members | _get_set(attendance.reported, index)
-        unlabeled_count = min(count_unlabeled_members(entry, known), len(_get_set(groups, UNKNOWN)))
+        # An ambiguous survey may have counted fewer than answer.
+        unlabeled_count = max(count_unlabeled_members(entry, known), answered_count - len(known))
+        unlabeled_count = min(unlabeled_count, len(unlabeled))
         member_count = len(_get_set(groups, index) | waiting[index]) + unlabeled_count
         # Devices that leave the roster may have answered. They count for the majority only.
         removed_count = len(removed & former_members)
@@ -67,8 +72,12 @@ def plan_members(
                 previous_count=previous_count if previous_count > member_count else 0,
                 answered_count=answered_count,
                 joiners=encode_indexes(waiting[index]),
+                provisional=encode_indexes(
+                    decode_indexes(entry.provisional) | (defaulting[index] - requests[index])
+                ),
             )
         )
+    attendance = attendance._replace(provisional=requests)
     entries = _admit_joiners(entries, attendance, groups, policy)
     return _admit_learners(entries, attendance, groups, head), table
 
@@ -93,11 +102,12 @@ def _admit_joiners(
 ) -> list[ClusterEntry]:
     """A device is a joiner of one cluster only. `groups` holds the devices with each label."""
     unlisted, admitting = attendance.devices - _list_joiners(entries), []
+    unlabeled = _get_set(groups, SELF_ASSIGNED) | _get_set(groups, UNKNOWN)
     for index, entry in enumerate(entries):
         # These may be members that return, so no lock excludes them.
-        returning = _get_set(groups, UNKNOWN) | _get_set(groups, FORMER_MEMBER_OFFSET + index)
+        returning = unlabeled | _get_set(groups, FORMER_MEMBER_OFFSET + index)
         provisional = decode_indexes(entry.provisional)
-        admitted = (list_requests(attendance, index) & unlisted) - provisional
+        admitted = (_list_requests(attendance, index) & unlisted) - provisional
         if not admits_members(entry, policy):
             admitted &= returning
         unlisted -= admitted
@@ -121,13 +131,14 @@ def _admit_learners(
     head: Epoch,
 ) -> tuple[ClusterEntry, ...]:
     """Grant the remaining requests of the devices that are no members, or provisional ones."""
-    uncounted = (groups[label] for label in groups if FORMER_MEMBER_OFFSET <= label <= UNCOUNTED)
+    labels = *range(FORMER_MEMBER_OFFSET, SELF_ASSIGNED), UNCOUNTED
+    uncounted = (groups[label] for label in labels if label in groups)
     listed = (decode_indexes(devices) for e in entries for devices in (e.learners, e.provisional))
     unassigned = BitMap().union(*uncounted, *listed) & attendance.devices | attendance.unadmitted
     unassigned -= _list_joiners(entries)
     admitted = []
     for index in range(len(entries)):
-        admitted.append(unassigned & list_requests(attendance, index))
+        admitted.append(unassigned & _list_requests(attendance, index))
         unassigned -= admitted[index]
     moved, result = _list_joiners(entries).union(*admitted), []
     for entry, added in zip(entries, admitted, strict=True):
@@ -173,7 +184,7 @@ def _list_joiners(entries: Sequence[ClusterEntry]) -> BitMap:
     return BitMap().union(*(decode_indexes(entry.joiners) for entry in entries))
 
 
-def list_requests(attendance: Attendance, index: int) -> AbstractBitMap:
+def _list_requests(attendance: Attendance, index: int) -> AbstractBitMap:
     return _get_set(attendance.joiners, index) | _get_set(attendance.provisional, index)
 
 

@@ -4,30 +4,30 @@ A device enters a cluster only through a record that counted it there, so that i
 uncounted. An epoch names the device's cluster, in its member table or among a cluster's joiners,
 and that overrides the device's disk. A device that is not counted, or whose signature selects
 another cluster, asks with its vote in a collect wave. A lost message thus leaves a count too high,
-never too low. After an upgrade, a device with an UNKNOWN label relies on its disk if that has the
-epoch's partition. For SELF_ASSIGNED devices, see meshfl.membership.bootstrap.
+never too low. An unlabeled device relies on its disk if that has the epoch's partition, or else, if
+it is SELF_ASSIGNED, on the signature that it gave the first survey.
 
 Every record names its learners and its provisional members; see meshfl.membership.locks. Both ask
 to join their own cluster once it admits members.
 """
 
 from collections.abc import Collection
+from enum import Enum, auto
 from string import digits
 
 from meshfl.clustering.assignment import assign_cluster, fits_nearest_landmark
 from meshfl.clustering.partition import decode_partition
 from meshfl.membership.locks import admits_members, select_closed_ids, select_omitted_ids
-from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN
+from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN, UNLABELED
 from meshfl.protocol.records import Epoch, decode_indexes, get_cluster_number
 
-# A larger fleet commits its first models before its first count. The labels of this one add up to
-# 3 kB to a proposal, and those of 400,000 devices 130 kB.
-MAX_IMMEDIATE_LABEL_COUNT = 8192
 
+class FirstSurvey(Enum):
+    """A boot's part in the fleet's first survey, unless that is its signature."""
 
-def is_count_deferred(head: Epoch) -> bool:
-    """Return whether the epoch after the bootstrapping `head` keeps its estimated counts."""
-    return len(head.roster) > MAX_IMMEDIATE_LABEL_COUNT and not head.model_masks
+    ABSENT = auto()
+    PENDING = auto()
+    NO_SIGNATURE = auto()
 
 
 class Membership:
@@ -37,6 +37,7 @@ class Membership:
         "cluster_id",
         "cluster_index",
         "cluster_mask",
+        "first_survey",
         "has_asked",
         "index",
         "is_counted",
@@ -70,6 +71,7 @@ class Membership:
         self._is_rule_applied = False
         self._counted_partition = head.partition
         self.has_asked = False
+        self.first_survey: FirstSurvey | bytes = FirstSurvey.ABSENT
 
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
@@ -84,7 +86,7 @@ class Membership:
     def get_recorded_cluster(self, head: Epoch) -> str | None:
         """Return the cluster whose lock would hold the device; after `recover`, its former one."""
         if self.is_counted:
-            is_free = self.is_learner or head.is_bootstrapping or self._is_provisional(head)
+            is_free = self.is_learner or self._is_provisional(head)
             return None if is_free else self.cluster_id
         label = head.get_former_label(self.index)
         return None if label is None else head.record.clusters[label].head.cluster_id
@@ -92,11 +94,22 @@ class Membership:
     def enter_survey(self, head: Epoch) -> bytes | None:
         """Return the signature for a summary, unless it belongs to a locked cluster of `head`."""
         self.is_refreshed = False
+        if not head.partition:
+            self.first_survey = self.signature or FirstSurvey.NO_SIGNATURE
         locked_ids = select_omitted_ids(head)
         if self.signature is None or not locked_ids:
             return self.signature
         cluster_id = self._assign_permitted_cluster(head, head.partition, None, locked_ids)
         return None if cluster_id in locked_ids else self.signature
+
+    def has_lost_first_signature(self) -> bool:
+        """Return whether a SELF_ASSIGNED device must presume that its signature is unchanged.
+
+        It then reports its cluster, and is a member once the table has that label. A request to
+        join would count every device twice after a blackout between the survey and its commit.
+        """
+        is_restarted = self.first_survey is FirstSurvey.ABSENT and not self.is_counted
+        return is_restarted and self.signature is not None
 
     def choose_cluster(self, head: Epoch, partition: bytes) -> int:
         """Return the device's cluster index in a planned `partition`."""
@@ -105,8 +118,7 @@ class Membership:
             closed_ids = select_closed_ids(head, partition)
             cluster_id = self._assign_permitted_cluster(head, partition, None, closed_ids)
         else:
-            largest_id = rule.cluster_ids[rule.member_counts.index(max(rule.member_counts))]
-            cluster_id = self._find_former_cluster(rule.cluster_ids) or largest_id
+            cluster_id = self._find_former_cluster(rule.cluster_ids) or rule.get_largest_id()
         return rule.cluster_ids.index(cluster_id)
 
     def select_own_cluster(self, head: Epoch) -> None:
@@ -120,8 +132,6 @@ class Membership:
             return None
         if not self.is_counted or self.cluster_id is None:
             return self.cluster_id
-        if head.is_bootstrapping:
-            return None if is_count_deferred(head) else self.cluster_id
         self.select_own_cluster(head)
         if self.signature is not None and self.own_cluster_id != self.cluster_id:
             return self.own_cluster_id
@@ -147,23 +157,33 @@ class Membership:
             self._is_rule_applied &= cluster_id == self.own_cluster_id and not is_new_partition
         elif label == UNKNOWN and (counted_id := self.get_counted_cluster(epoch)):
             cluster_id = counted_id
-        elif label == SELF_ASSIGNED and (assigned_id := self._get_self_assigned_cluster(epoch)):
-            cluster_id = assigned_id
+        elif label == SELF_ASSIGNED and (counted_id := self._select_first_cluster(epoch)):
+            cluster_id, self.is_counted = counted_id, True
         else:
-            self.is_counted = label == SELF_ASSIGNED and self.is_signature_known
+            self.is_counted = False
             cluster_id = self._select_cluster(epoch, None)
         self._counted_partition = epoch.partition
         self.cluster_id, self.cluster_index = cluster_id, epoch.cluster_indexes[cluster_id]
         self.cluster_mask = 1 << self.cluster_index
-        is_waiting = self.choose_target(epoch) or label == UNKNOWN or self._awaits_promotion(epoch)
+        is_waiting = (
+            self.choose_target(epoch) or label in UNLABELED or self._awaits_promotion(epoch)
+        )
         self.is_settled = self.is_signature_known and self._is_rule_applied and not is_waiting
         return previous_id != cluster_id
 
-    def _get_self_assigned_cluster(self, epoch: Epoch) -> str | None:
-        """Return the rule's earlier result, if it holds for the bootstrapping `epoch` too."""
-        is_valid = epoch.is_bootstrapping and self._is_rule_applied and not self.is_outlier
-        is_counted = self.own_cluster_id == self.get_counted_cluster(epoch)
-        return self.own_cluster_id if is_valid and is_counted else None
+    def _select_first_cluster(self, epoch: Epoch) -> str | None:
+        """Return the cluster in which the first survey counted the device, if that is known."""
+        if self.is_counted:
+            return self._find_former_cluster(epoch.cluster_indexes)
+        if isinstance(self.first_survey, bytes):
+            cluster_id, is_outlier = assign_cluster(epoch.partition, self.first_survey, None)
+            if self.first_survey == self.signature:
+                self.own_cluster_id, self.is_outlier = cluster_id, is_outlier
+                self._is_rule_applied = True
+            return cluster_id
+        if self.first_survey is FirstSurvey.NO_SIGNATURE:
+            return decode_partition(epoch.partition).get_largest_id()
+        return None
 
     def _is_provisional(self, head: Epoch) -> bool:
         index = head.cluster_indexes.get(self.cluster_id or "")
@@ -183,8 +203,7 @@ class Membership:
         is_newcomer = self._awaits_promotion(epoch)
         preferred = None if is_newcomer else current_id
         cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, preferred)
-        is_move = cluster_id != current_id and not epoch.is_bootstrapping
-        if is_move or (is_newcomer and self.is_outlier):
+        if cluster_id != current_id or (is_newcomer and self.is_outlier):
             # The result depends on the locks, so each epoch decides again.
             self._is_rule_applied = False
             closed_ids = select_closed_ids(epoch)

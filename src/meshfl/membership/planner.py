@@ -22,12 +22,9 @@ from meshfl.clustering.partition import (
 from meshfl.clustering.renewal import plan_renewal
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally
-from meshfl.membership.bootstrap import (
-    add_first_partition,
-    has_first_choice_wave,
-    plan_first_members,
-)
+from meshfl.membership.bootstrap import add_first_partition
 from meshfl.membership.choices import decode_vote_sets
+from meshfl.membership.deferred_labels import list_deferred_devices
 from meshfl.membership.drift import DriftMonitor, is_too_small, may_repartition
 from meshfl.membership.locks import Lock, get_lock, select_locked_ids, select_omitted_ids
 from meshfl.membership.member_entries import Attendance, plan_members
@@ -62,11 +59,14 @@ class MembershipPlanner:
         self._has_field_links = has_field_links
         self._region_prefix = region_prefix
         self._drift = DriftMonitor()
+        # The newest collect wave had unlabeled voters. A repartition would count them twice.
+        self.awaits_labels = False
 
     def is_survey_due(self, head: Epoch, policy: Policy) -> bool:
         keeps_chains = policy.min_version == head.record.policy.min_version
         # A new partition gets a round before the next survey.
         is_allowed = keeps_chains and head.record.unsurveyed is None and not policy.is_frozen
+        is_allowed &= not self.awaits_labels
         is_allowed &= len(select_omitted_ids(head)) < len(head.record.clusters)
         return (self._drift.is_survey_due and is_allowed) or not head.partition
 
@@ -74,17 +74,22 @@ class MembershipPlanner:
         self, head: Epoch, inputs: MembershipInputs, resumed_ids: Container[str | None]
     ) -> MembershipPlan:
         """`resumed_ids` are the clusters that the operator has ever resumed."""
-        record = self._build_record(head, inputs)
-        present_count = len(inputs.tally.present)
-        partition = self.plan_new_partition(head, record, inputs.answer, present_count, resumed_ids)
+        record, present = self._build_record(head, inputs), inputs.tally.present
+        self.awaits_labels = present.intersect(list_deferred_devices(head, self._has_field_links))
+        if self.awaits_labels:
+            return MembershipPlan(record, None)
+        partition = self.plan_new_partition(head, record, inputs.answer, len(present), resumed_ids)
         if partition is None:
             return MembershipPlan(record, None)
         partition = set_estimate_epoch(partition, head.number)
-        if head.partition or has_first_choice_wave(head, self._has_field_links):
-            return MembershipPlan(record, partition)
-        surveyed, missing_count = inputs.tally.present, get_survey(inputs.answer).missing_count
-        first = add_first_partition(record, head, partition, surveyed, missing_count)
-        return MembershipPlan(first, None)
+        if not head.partition:
+            survey = get_survey(inputs.answer)
+            first = add_first_partition(
+                record, head, partition, survey, present, self._has_field_links
+            )
+            if first is not None:
+                return MembershipPlan(first, None)
+        return MembershipPlan(record, partition)
 
     def _build_record(self, head: Epoch, inputs: MembershipInputs) -> ProposeRecord:
         roster, tally, answer, retried, policy, excluded = inputs
@@ -101,10 +106,7 @@ class MembershipPlanner:
         outside = tally.present.union(*head.learners.values()) - roster - excluded
         unadmitted = BitMap(index for index in outside if head.get_former_label(index) is None)
         attendance = attendance._replace(unadmitted=unadmitted)
-        if head.is_bootstrapping:
-            entries, table = plan_first_members(head, attendance)
-        else:
-            entries, table = plan_members(head, attendance, policy)
+        entries, table = plan_members(head, attendance, policy)
         entries = _add_conductances(entries, survey)
         record = ProposeRecord(roster, head.partition, entries, policy, member_table=table)
         if head.partition and policy.min_version != head.record.policy.min_version:

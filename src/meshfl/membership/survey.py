@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.membership.edges import SimilarityEdges
 from meshfl.membership.level_support import merge_level_support
-from meshfl.membership.membership import Membership
+from meshfl.membership.membership import FirstSurvey, Membership
 from meshfl.membership.wire.reports import MembershipReport, SlowMemberCounts, Survey
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import Collect
@@ -34,6 +34,7 @@ class Surveyor:
         if not (is_notable or request.needs_summary or request.needs_edges):
             return None
         if request.needs_summary and not self.is_ready(request):
+            membership.first_survey = FirstSurvey.PENDING
             return Survey(pending_count=1)
         totals = summary = None
         if request.needs_summary and (signature := membership.enter_survey(head)):

@@ -36,6 +36,11 @@ def select_labeled(table: bytes, label: int) -> FrozenBitMap:
     return group_by_label(table).get(label, FrozenBitMap())
 
 
+def select_unlabeled(table: bytes) -> FrozenBitMap:
+    """Return the devices that a cluster may count, although `table` does not name it."""
+    return select_labeled(table, SELF_ASSIGNED) | select_labeled(table, UNKNOWN)
+
+
 def update_table(
     head: Epoch, roster: AbstractBitMap, heard_members: Mapping[int, AbstractBitMap]
 ) -> bytes:
@@ -62,7 +67,7 @@ def repartition_table(
     from cluster index i to `successors[i]`.
     """
     new_labels = np.full(UNKNOWN + 1, UNCOUNTED, np.uint8)
-    new_labels[[SELF_ASSIGNED, UNKNOWN]] = SELF_ASSIGNED, UNKNOWN
+    new_labels[[SELF_ASSIGNED, UNKNOWN]] = UNKNOWN
     for offset in (0, FORMER_MEMBER_OFFSET):
         new_labels[offset : offset + len(successors)] = np.add(successors, offset)
     labels = new_labels[np.frombuffer(table, np.uint8)]

@@ -149,10 +149,6 @@ class Propose(BaseEvent, frozen=True, tag="propose"):
     # 0.3.0 recorded neither field.
     settings: SettingValues = ()
     min_version: int = 0
-    # From encode_indexes: the devices that are in the cluster of their signature, and in no count.
-    self_assigned: bytes = b""
-    # The counts are estimates, and those devices train. Otherwise they are learners.
-    is_bootstrapping: bool = False
     # The gap may hide committed epochs of the former generation.
     starts_generation: bool = False
 

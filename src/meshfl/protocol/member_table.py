@@ -18,13 +18,15 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 # The device was a member of the cluster until `meshfl recover`, and no cluster counts it since.
 FORMER_MEMBER_OFFSET = 128
-# The device belongs to the cluster that its signature selects, but no count includes it. It is a
-# learner, unless the table has no members yet; see meshfl.membership.bootstrap.
+# The cluster that the device's signature selected in the fleet's first survey counts it; see
+# meshfl.membership.bootstrap.
 SELF_ASSIGNED = 253
 # No cluster counts the device.
 UNCOUNTED = 254
-# Any one cluster may count the device. Only releases up to 0.4 gave a device this label.
+# Any one cluster may count the device. It is from a release up to 0.4, or it was SELF_ASSIGNED
+# and missed a repartition.
 UNKNOWN = 255
+UNLABELED = SELF_ASSIGNED, UNKNOWN
 # A run of changed labels takes about as many bytes as 5 labels, and far longer to encode.
 MIN_LABELS_PER_RUN = 16
 
@@ -32,12 +34,6 @@ MIN_LABELS_PER_RUN = 16
 def resize_table(table: bytes, length: int, padding: int = UNCOUNTED) -> NDArray[np.uint8]:
     """Return a writable copy of the first `length` labels."""
     return np.frombuffer(table[:length].ljust(length, bytes([padding])), np.uint8).copy()
-
-
-@lru_cache(maxsize=4)
-def is_self_assigned(table: bytes) -> bool:
-    """Return whether `table` has SELF_ASSIGNED devices, and all others are UNCOUNTED."""
-    return SELF_ASSIGNED in table and not table.translate(None, bytes([SELF_ASSIGNED, UNCOUNTED]))
 
 
 def find_indexes(is_selected: NDArray[np.bool_]) -> BitMap:

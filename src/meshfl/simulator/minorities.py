@@ -65,30 +65,23 @@ class MinorityCheck:
             self._rosters[event.epoch_hash] = BitMap(chain(*starmap(range, event.roster)))
             self._check_roster(event)
             parent = self._proposals.get(event.parent_hash)
-            if event.is_bootstrapping and parent and parent.heads and not parent.is_bootstrapping:
-                message = f"epoch {event.epoch} replaces the member counts by estimates"
-                self.violations.setdefault("undercount", message)
             if parent and parent.partition_hash != event.partition_hash:
                 choices = self._counted_choices.get(event.partition_hash, {})
                 self._record_choices[event.epoch_hash] = choices
             # A record whose parent already has a committed successor is never decided.
-            if parent and parent.epoch >= self._newest_epoch and not parent.is_bootstrapping:
+            if parent and parent.epoch >= self._newest_epoch:
                 self._check_clusters(event, parent)
 
     def _observe_commit(self, devices: list[int], commit: Commit) -> None:
         record = self._proposals[commit.epoch_hash]
-        if commit.epoch > self._newest_epoch:
-            self._newest_epoch = commit.epoch
-            for device in list_learners(record) & decode_indexes(record.self_assigned):
-                self._commits.pop(device, None)
+        self._newest_epoch = max(self._newest_epoch, commit.epoch)
         if commit.cluster_id is not None:
             learners = self._learners[commit.epoch, commit.cluster_id] = list_learners(record)
             members = [device for device in devices if device not in learners]
             for device in learners & BitMap(devices):
                 self._commits.pop(device, None)
             self._commits.update(dict.fromkeys(members, commit))
-            if not record.is_bootstrapping:
-                self._check_count(members, record, commit.cluster_id)
+            self._check_count(members, record, commit.cluster_id)
             if outsiders := BitMap(members) - self._rosters[commit.epoch_hash] - self._revoked:
                 self.violations.setdefault(
                     "fleet_minority",
