@@ -58,7 +58,10 @@ def recount_members(
         known |= assigned & voters
         if not unlabeled:
             surplus = 0
-        elif not members and parent.epoch > 1:
+        elif parent.epoch == 1:
+            # A survey counts a subtree twice if the acknowledgment of its reply is lost.
+            surplus = max(0, *(h.member_count - len(current[h.cluster_id]) for h in parent.heads))
+        elif not members:
             # The events that caused a surplus are not in the history.
             surplus = len(roster)
         learners = list_learners(parent)
@@ -79,8 +82,6 @@ def recount_members(
             known -= BitMap().union(*(members[number] for number in ended))
             current = {}
             surplus += len(unlabeled - (reported & decode_indexes(record.unlabeled)))
-        if record.unlabeled and record.heads and not parent.heads:
-            surplus = _count_survey_surplus(evidence, record)
         recounts = []
         for head in (head for head in record.heads if head.cluster_id in current):
             possible = members[get_cluster_number(head.cluster_id)] | (roster - known - learners)
@@ -91,15 +92,6 @@ def recount_members(
                 ClusterRecount(head, present, len(possible), surplus, silent_count, unlabeled_count)
             )
         yield record, recounts, _count_devices(record) + surplus * len(record.heads)
-
-
-def _count_survey_surplus(evidence: Evidence, record: Propose) -> int:
-    """On field links, a survey counts a subtree twice if its acknowledgment is lost."""
-    surpluses = [0]
-    for head in record.heads:
-        commit = Commit(record.epoch, record.epoch_hash, head.cluster_id)
-        surpluses.append(head.member_count - len(evidence.commits.devices.get(commit, ())))
-    return max(surpluses)
 
 
 def _count_devices(record: Propose) -> int:

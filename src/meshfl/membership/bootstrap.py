@@ -20,6 +20,9 @@ from meshfl.protocol.records import ClusterEntry, Epoch, Version
 # On field links, a choice wave and its labels add about 40% to the time to a first model up to
 # this size. With 400,000 devices, they would double it.
 MAX_FIELD_CHOICE_COUNT = 65_536
+# A summary also has the signatures of devices outside the roster, and on imperfect links about 1%
+# twice, after lost acknowledgments. They raise the counts while any device has no label.
+MAX_SURPLUS_SHARE = 1 / 16
 
 
 def has_first_choice_wave(head: Epoch, has_field_links: bool, is_ambiguous: bool) -> bool:
@@ -40,6 +43,9 @@ def add_first_partition(
     """Return `record` with `partition`, or None if a choice wave must count the members."""
     assert survey.summary is not None
     counts, is_ambiguous = count_assignments(partition, survey.summary)
+    surveyed = surveyed & record.roster
+    surplus_count = sum(counts) + survey.missing_count + survey.pending_count - len(surveyed)
+    is_ambiguous |= not 0 <= surplus_count <= MAX_SURPLUS_SHARE * len(surveyed)
     if has_first_choice_wave(head, has_field_links, is_ambiguous):
         return None
     rule = decode_partition(partition)

@@ -151,10 +151,11 @@ class Membership:
         if (self.is_settled and is_unchanged) or not epoch.partition:
             return False
         previous_id = self.cluster_id
+        self._is_rule_applied &= not is_new_partition
         if label < SELF_ASSIGNED:
             cluster_id = epoch.record.clusters[label].head.cluster_id
             self.is_counted = True
-            self._is_rule_applied &= cluster_id == self.own_cluster_id and not is_new_partition
+            self._is_rule_applied &= cluster_id == self.own_cluster_id
         elif label == UNKNOWN and (counted_id := self.get_counted_cluster(epoch)):
             cluster_id = counted_id
         elif label == SELF_ASSIGNED and (counted_id := self._select_first_cluster(epoch)):
