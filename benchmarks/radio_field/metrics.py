@@ -87,6 +87,11 @@ class FieldMetrics:
             "median_round_seconds": float(np.median(round_seconds)),
             "p99_round_seconds": float(np.percentile(round_seconds, 99, method="higher")),
             "max_round_seconds": max(round_seconds),
+            "round_seconds": round_seconds,
+            "interval_kilobytes": (byte_counts.mean(axis=1) / 1000).round(1).tolist(),
+            "interval_ratios": (byte_counts.max(axis=1) / byte_counts.mean(axis=1))
+            .round(1)
+            .tolist(),
             "mean_kilobytes": byte_counts.mean() / 1000,
             "busiest_kilobytes": byte_counts.max() / 1000,
             "busiest_ratio": (byte_counts.max(axis=1) / byte_counts.mean(axis=1)).max(),

@@ -71,6 +71,8 @@ def recount_members(
             absent = (former_members.get(number, BitMap()) | expand_ranges(head.joiners)) - reported
             members[number] = (absent | current[head.cluster_id] - learners) & roster
         joining = _list_joiners(record) - _list_joiners(parent)
+        # A device that restarted before its first commit reports the cluster of its signature.
+        known -= unlabeled - decode_indexes(record.unlabeled) - assigned
         surplus += len(unlabeled & joining | (unlabeled - expand_ranges(record.roster)))
         if record.parent_hash != parent.epoch_hash:
             members, known, current, surplus = {}, BitMap(), {}, len(roster)

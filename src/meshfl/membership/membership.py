@@ -25,8 +25,10 @@ from meshfl.protocol.records import Epoch, decode_indexes, get_cluster_number
 class FirstSurvey(Enum):
     """A boot's part in the fleet's first survey, unless that is its signature."""
 
-    ABSENT = auto()
-    PENDING = auto()
+    # An earlier boot on the same disk may have given its signature.
+    EARLIER_BOOT = auto()
+    # The signature was pending, or the disk is blank. The device must ask to join a cluster.
+    UNUSABLE = auto()
     NO_SIGNATURE = auto()
 
 
@@ -71,7 +73,9 @@ class Membership:
         self._is_rule_applied = False
         self._counted_partition = head.partition
         self.has_asked = False
-        self.first_survey: FirstSurvey | bytes = FirstSurvey.ABSENT
+        self.first_survey: FirstSurvey | bytes = (
+            FirstSurvey.EARLIER_BOOT if head.roster else FirstSurvey.UNUSABLE
+        )
 
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
@@ -108,7 +112,7 @@ class Membership:
         It then reports its cluster, and is a member once the table has that label. A request to
         join would count every device twice after a blackout between the survey and its commit.
         """
-        is_restarted = self.first_survey is FirstSurvey.ABSENT and not self.is_counted
+        is_restarted = self.first_survey is FirstSurvey.EARLIER_BOOT and not self.is_counted
         return is_restarted and self.signature is not None
 
     def choose_cluster(self, head: Epoch, partition: bytes) -> int:

@@ -34,7 +34,7 @@ class Surveyor:
         if not (is_notable or request.needs_summary or request.needs_edges):
             return None
         if request.needs_summary and not self.is_ready(request):
-            membership.first_survey = FirstSurvey.PENDING
+            membership.first_survey = FirstSurvey.UNUSABLE
             return Survey(pending_count=1)
         totals = summary = None
         if request.needs_summary and (signature := membership.enter_survey(head)):
