@@ -20,6 +20,9 @@ from meshfl.checker.verdict import Findings
 from meshfl.protocol.history import Commit, HeadSummary, Propose
 from meshfl.protocol.records import decode_indexes, get_cluster_number
 
+# A survey counts a subtree twice if the acknowledgment of its reply is lost.
+MAX_SURVEY_SURPLUS_SHARE = 1 / 16
+
 
 class ClusterRecount(NamedTuple):
     head: HeadSummary
@@ -59,8 +62,8 @@ def recount_members(
         if not unlabeled:
             surplus = 0
         elif parent.epoch == 1:
-            # A survey counts a subtree twice if the acknowledgment of its reply is lost.
-            surplus = max(0, *(h.member_count - len(current[h.cluster_id]) for h in parent.heads))
+            excess = max([0, *(h.member_count - len(current[h.cluster_id]) for h in parent.heads)])
+            surplus = min(excess, int(MAX_SURVEY_SURPLUS_SHARE * len(unlabeled)))
         elif not members:
             # The events that caused a surplus are not in the history.
             surplus = len(roster)
