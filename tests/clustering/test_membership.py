@@ -46,7 +46,7 @@ def test_a_disk_from_before_the_choice_does_not_make_a_member(partitions, cluste
 @pytest.mark.parametrize("cluster_id", ["c1", "c2"])
 def test_a_disk_of_the_same_partition_makes_a_member_that_reports_its_label(partitions, cluster_id):
     membership, head = start_member(partitions[0], cluster_id), build_head(partitions[0])
-    vote = add_attendance(Votes(), membership, head, is_confirmed=False, has_field_links=False)
+    vote = add_attendance(Votes(), membership, head, is_confirmed=False)
     assert vote.members.keys() == {head.cluster_indexes[cluster_id]}
     assert commit_partition(membership, partitions[0]) == cluster_id
 

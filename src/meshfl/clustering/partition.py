@@ -66,6 +66,8 @@ class Partition:
     member_counts: tuple[int, ...]
     certificates: tuple[CutCertificate, ...]
     is_continuum: bool
+    # It is from the fleet's first survey, and not from a release up to 0.4.
+    is_first: bool
     # Per landmark: the position of its cluster, and the squared distance of an outlier.
     labels: Indexes
     squared_radii: Floats
@@ -96,6 +98,7 @@ def decode_partition(partition: bytes) -> Partition:
         member_counts=record.member_counts,
         certificates=decode_certificates(record.certificates),
         is_continuum=record.is_continuum,
+        is_first=record.estimate_epoch == 0,
         labels=np.frombuffer(record.labels, np.uint8).astype(np.intp),
         squared_radii=np.frombuffer(record.radii, np.uint8).astype(np.float32) ** 2,
         weights=np.ascontiguousarray(-2 * landmarks.T),

@@ -10,9 +10,7 @@ from meshfl.protocol.records import Epoch
 from meshfl.protocol.votes import Votes
 
 
-def add_attendance(
-    vote: Votes, membership: Membership, head: Epoch, is_confirmed: bool, has_field_links: bool
-) -> Votes:
+def add_attendance(vote: Votes, membership: Membership, head: Epoch, is_confirmed: bool) -> Votes:
     """Return the granted `vote` with the device's request to join, and its label if that is due.
 
     `is_confirmed` means that the boot is confirmed, as a member or a learner of a cluster.
@@ -25,9 +23,7 @@ def add_attendance(
     reported_id = None
     if label == SELF_ASSIGNED and membership.has_lost_first_signature():
         reported_id, requested_id = target, None
-    elif label in UNLABELED and (
-        target or index not in list_deferred_devices(head, has_field_links)
-    ):
+    elif label in UNLABELED and (target or index not in list_deferred_devices(head)):
         reported_id = membership.get_counted_cluster(head)
         if label == SELF_ASSIGNED and membership.is_signature_known and not membership.signature:
             # It makes the member provisional.

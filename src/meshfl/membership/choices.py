@@ -17,8 +17,8 @@ from meshfl.consensus.quorum import VoterStatus, decode_vote_set, encode_vote
 from meshfl.membership.locks import select_closed_ids, select_locked_ids
 from meshfl.membership.member_entries import count_unlabeled_members, set_learners
 from meshfl.membership.membership import Membership
-from meshfl.membership.table_updates import repartition_table, select_labeled
-from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN, UNLABELED
+from meshfl.membership.table_updates import repartition_table, select_labeled, select_unlabeled
+from meshfl.protocol.member_table import UNCOUNTED, UNLABELED
 from meshfl.protocol.records import ClusterEntry, Epoch, Version, decode_indexes, encode_indexes
 from meshfl.protocol.votes import Votes
 
@@ -83,7 +83,7 @@ def apply_choices(
                 record.clusters[old_index], select_labeled(record.member_table, old_index)
             )
         member_count = len(select_labeled(table, index) | waiting)
-        member_count += min(unlabeled_count, len(select_labeled(table, UNKNOWN)))
+        member_count += min(unlabeled_count, len(select_unlabeled(table)))
         entry = ClusterEntry(
             former.head,
             member_count,

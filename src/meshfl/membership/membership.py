@@ -4,8 +4,8 @@ A device enters a cluster only through a record that counted it there, so that i
 uncounted. An epoch names the device's cluster, in its member table or among a cluster's joiners,
 and that overrides the device's disk. A device that is not counted, or whose signature selects
 another cluster, asks with its vote in a collect wave. A lost message thus leaves a count too high,
-never too low. An unlabeled device relies on its disk if that has the epoch's partition, or else, if
-it is SELF_ASSIGNED, on the signature that it gave the first survey.
+never too low. An UNKNOWN device relies on its disk if that has the epoch's partition. A
+SELF_ASSIGNED one relies on its disk, or else on the signature that it gave the first survey.
 
 Every record names its learners and its provisional members; see meshfl.membership.locks. Both ask
 to join their own cluster once it admits members.
@@ -27,7 +27,7 @@ class FirstSurvey(Enum):
 
     # An earlier boot on the same disk may have given its signature.
     EARLIER_BOOT = auto()
-    # The signature was pending, or the disk is blank. The device must ask to join a cluster.
+    # The signature was pending, the disk is blank, or the partition has been replaced.
     UNUSABLE = auto()
     NO_SIGNATURE = auto()
 
@@ -178,6 +178,8 @@ class Membership:
 
     def _select_first_cluster(self, epoch: Epoch) -> str | None:
         """Return the cluster in which the first survey counted the device, if that is known."""
+        if not decode_partition(epoch.partition).is_first:
+            self.first_survey = FirstSurvey.UNUSABLE
         if self.is_counted:
             return self._find_former_cluster(epoch.cluster_indexes)
         if isinstance(self.first_survey, bytes):

@@ -75,7 +75,7 @@ class MembershipPlanner:
     ) -> MembershipPlan:
         """`resumed_ids` are the clusters that the operator has ever resumed."""
         record, present = self._build_record(head, inputs), inputs.tally.present
-        self.awaits_labels = present.intersect(list_deferred_devices(head, self._has_field_links))
+        self.awaits_labels = present.intersect(list_deferred_devices(head))
         if self.awaits_labels:
             return MembershipPlan(record, None)
         partition = self.plan_new_partition(head, record, inputs.answer, len(present), resumed_ids)

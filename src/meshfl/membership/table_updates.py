@@ -67,7 +67,7 @@ def repartition_table(
     from cluster index i to `successors[i]`.
     """
     new_labels = np.full(UNKNOWN + 1, UNCOUNTED, np.uint8)
-    new_labels[[SELF_ASSIGNED, UNKNOWN]] = UNKNOWN
+    new_labels[[SELF_ASSIGNED, UNKNOWN]] = SELF_ASSIGNED, UNKNOWN
     for offset in (0, FORMER_MEMBER_OFFSET):
         new_labels[offset : offset + len(successors)] = np.add(successors, offset)
     labels = new_labels[np.frombuffer(table, np.uint8)]

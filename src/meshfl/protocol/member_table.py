@@ -18,13 +18,12 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 # The device was a member of the cluster until `meshfl recover`, and no cluster counts it since.
 FORMER_MEMBER_OFFSET = 128
-# The cluster that the device's signature selected in the fleet's first survey counts it; see
-# meshfl.membership.bootstrap.
+# The cluster that the device's signature selected in the fleet's first survey counts it, or that
+# cluster's successor; see meshfl.membership.bootstrap.
 SELF_ASSIGNED = 253
 # No cluster counts the device.
 UNCOUNTED = 254
-# Any one cluster may count the device. It is from a release up to 0.4, or it was SELF_ASSIGNED
-# and missed a repartition.
+# Any one cluster may count the device. Only releases up to 0.4 gave a device this label.
 UNKNOWN = 255
 UNLABELED = SELF_ASSIGNED, UNKNOWN
 # A run of changed labels takes about as many bytes as 5 labels, and far longer to encode.
