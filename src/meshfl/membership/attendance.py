@@ -21,7 +21,7 @@ def add_attendance(vote: Votes, membership: Membership, head: Epoch, is_confirme
     may_ask = is_confirmed or not membership.is_counted
     target = requested_id = membership.choose_target(head) if may_ask else None
     reported_id = None
-    if label == SELF_ASSIGNED and membership.has_lost_first_signature():
+    if label == SELF_ASSIGNED and membership.may_presume_cluster(head):
         reported_id, requested_id = target, None
     elif label in UNLABELED and (target or index not in list_deferred_devices(head)):
         reported_id = membership.get_counted_cluster(head)

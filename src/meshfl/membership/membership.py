@@ -106,14 +106,15 @@ class Membership:
         cluster_id = self._assign_permitted_cluster(head, head.partition, None, locked_ids)
         return None if cluster_id in locked_ids else self.signature
 
-    def has_lost_first_signature(self) -> bool:
-        """Return whether a SELF_ASSIGNED device must presume that its signature is unchanged.
+    def may_presume_cluster(self, head: Epoch) -> bool:
+        """Return whether a restarted SELF_ASSIGNED device presumes that its signature is unchanged.
 
         It then reports its cluster, and is a member once the table has that label. A request to
         join would count every device twice after a blackout between the survey and its commit.
+        After the first models, the signature may have drifted.
         """
         is_restarted = self.first_survey is FirstSurvey.EARLIER_BOOT and not self.is_counted
-        return is_restarted and self.signature is not None
+        return is_restarted and self.signature is not None and not head.model_masks
 
     def choose_cluster(self, head: Epoch, partition: bytes) -> int:
         """Return the device's cluster index in a planned `partition`."""
