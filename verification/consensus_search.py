@@ -93,6 +93,10 @@ class Scope(NamedTuple):
     # By proposer, the devices that it knows as destroyed; None if it has no statement.
     destroyed: tuple = (None, None)
     has_old_disks: bool = True
+    # No voter learns that a record was abandoned, as if its proposer had crashed.
+    loses_abandonment: bool = False
+    # If not empty, the proposer of each phase 1.
+    turns: tuple = ()
 
 
 SCOPES = {
@@ -149,6 +153,9 @@ SCOPES = {
     ),
     "intact_survivors": Scope(
         prepare_count=3, epoch_count=2, restart_count=1, destroyed=((2,), None), has_old_disks=False
+    ),
+    "hidden_rival": Scope(
+        prepare_count=3, restart_count=1, destroyed=((2,), None), loses_abandonment=True
     ),
     "storm": Scope(restart_count=3, restarts_all=True, destroyed=((2,), (2,))),
     "five_in_a_storm": Scope(roster=(0, 1, 2, 3, 4), restart_count=1, destroyed=((3, 4), (4,))),
@@ -442,7 +449,9 @@ class Search:
             if state.current_requests[proposer]:
                 for subset in product(*({0, voter.votes[proposer]} for voter in state.voters)):
                     yield from self._list_phase_ends(state, proposer, subset)
-            elif state.prepare_count < scope.prepare_count:
+            elif state.prepare_count < scope.prepare_count and (
+                not scope.turns or scope.turns[state.prepare_count] == proposer
+            ):
                 yield from self._list_prepares(state, proposer)
 
     def _list_voter_steps(self, state, voter, requests, may_learn):
@@ -642,7 +651,7 @@ class Search:
                 raise ViolationError(f"{label}, and {conflict}")
             decided = state.decided | {self._intern(epoch)}
             successor = successor._replace(decided=decided)
-        if ready.abandoned:
+        if ready.abandoned and not self.scope.loses_abandonment:
             for index in range(len(state.voters)):
                 successor = deliver_event(successor, index, ("abandon_record", ready.abandoned))
         yield label, successor

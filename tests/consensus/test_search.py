@@ -26,6 +26,7 @@ from verification.consensus_search import SCOPES, Search
         ("sealed_original", {"confirmed_successor"}),
         ("one_halved_vote", {"confirmed_successor", "recovery"}),
         ("all_unnamed", {"confirmed_successor", "recovery"}),
+        ("statement", {"survivors", "skipped", "recovery"}),
     ],
 )
 def test_no_state_has_a_violation(scope, expected_outcomes):
@@ -69,6 +70,20 @@ def test_seeded_bug_gives_a_fork(seed_bug, scope):
 def test_seeded_bug_lowers_a_served_version(seed_bug, scope):
     with seed_bug():
         assert "serves version" in Search(SCOPES[scope]).find_violation()[1][-1]
+
+
+@pytest.mark.parametrize(
+    ("seed_bug", "scope", "turns", "expected_text"),
+    [
+        (unsafe_consensus.recover_versions_with_survivors, "hidden_rival", (1, 1, 0), "a second"),
+        (unsafe_consensus.abandon_generation_start, "skipped_record", (1, 0, 1), "a second"),
+        (unsafe_consensus.forget_generation_start, "intact_survivors", (1, 0, 1), "continues"),
+    ],
+)
+def test_seeded_bug_breaks_the_start_of_a_generation(seed_bug, scope, turns, expected_text):
+    with seed_bug():
+        _, steps = Search(SCOPES[scope]._replace(turns=turns)).find_violation()
+    assert expected_text in steps[-1]
 
 
 def test_a_claim_that_is_named_beside_a_confirmed_boot_displaces_it():

@@ -1,10 +1,13 @@
 """A statement of destroyed devices starts a generation, whether it is true or false."""
 
 import pytest
+from msgspec.structs import replace
 
 from meshfl.admin.recovery import EPOCH_STRIDE
 from meshfl.archive import layout
+from meshfl.checker.verify import verify_entries
 from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
+from meshfl.membership.generation_plan import plan_generation
 from meshfl.protocol.history import Decide, Halt, Propose, Save, Serve, Vote
 from meshfl.protocol.policy import Rollback, SetFrozen, StartGeneration
 from meshfl.protocol.records import get_cluster_number
@@ -291,3 +294,38 @@ def test_a_freeze_and_a_pending_rollback_apply_to_the_renamed_clusters():
     assert {s.model_hash for s in saves if s.cluster_id.endswith("1")} == {frozen_hash}
     assert next(s.model_hash for s in saves if s.cluster_id.endswith("2")) == target.model_hash
     check_promises(simulation)
+
+
+def test_a_cluster_whose_last_model_is_destroyed_continues_from_its_newest_saved_one(monkeypatch):
+    def plan_with_lost_models(*arguments):
+        record = plan_generation(*arguments)
+        lost = (replace(e, head=replace(e.head, model_hash=bytes(32))) for e in record.clusters)
+        return replace(record, clusters=tuple(lost))
+
+    monkeypatch.setattr("meshfl.device.proposer.plan_generation", plan_with_lost_models)
+    with start_fleet() as simulation:
+        previous = run_storm(simulation)
+        declare_nodes(simulation)
+        check_generation(simulation)
+    saves = (e.event for e in simulation.entries if isinstance(e.event, Save))
+    first_hashes = {s.model_hash for s in saves if s.round == 1 and s.version > EPOCH_STRIDE}
+    assert first_hashes == {entry.head.model_hash.hex() for entry in previous.record.clusters}
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize(
+    ("field", "expected_rule"), [("starts_generation", "no_quorum"), ("heads", "reused_cluster_id")]
+)
+def test_the_checker_allows_the_survivor_quorum_only_for_new_names(field, expected_rule):
+    with start_fleet() as simulation:
+        run_storm(simulation)
+        declare_nodes(simulation)
+        wait_for_event(simulation, lambda event: type(event) is Decide)
+    first = find_first_record(simulation)
+    former_heads = tuple(
+        replace(head, cluster_id=f"c{head.cluster_id[-1]}") for head in first.heads
+    )
+    forged = replace(first, **{field: former_heads if field == "heads" else False})
+    entries = [replace(e, event=forged) if e.event == first else e for e in simulation.entries]
+    verdict = verify_entries(entries, assume_complete=True)
+    assert expected_rule in {violation.rule for violation in verdict.violations}

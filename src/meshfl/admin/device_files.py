@@ -1,4 +1,4 @@
-"""Reads the files of `meshfl device enroll --from` and `revoke --from`, and single enrollments."""
+"""Reads the operator's lists of devices, as for `enroll --from`, and single enrollments."""
 
 import re
 from collections.abc import Container, Iterable, Iterator
@@ -7,6 +7,7 @@ from itertools import chain, repeat
 from pathlib import Path
 from typing import NamedTuple
 
+from meshfl.admin.absence_files import ListedDevice, read_absence_list
 from meshfl.admin.life_cycle import NewDevice
 from meshfl.errors import FieldError, InputError
 from meshfl.readings.fleet_weather import normalize_zone
@@ -47,9 +48,21 @@ def read_device_ids(path: Path) -> list[str]:
 @contextmanager
 def open_device_ids(path: Path) -> Iterator[list[str]]:
     """Yield the listed identifiers. A FieldError in the block gets the location of its row."""
-    rows = _read_rows(path, ["device_id"], [])
+    with open_listed_devices(path) as devices:
+        yield [device.device_id for device in devices]
+
+
+@contextmanager
+def open_listed_devices(path: Path) -> Iterator[list[ListedDevice]]:
+    """Like open_device_ids. The file is a table, or an output of `meshfl device list --absent`."""
+    if (listed := read_absence_list(path)) is None:
+        rows = [row for row in _read_rows(path, ["device_id"], []) if row.device_id]
+        devices = [ListedDevice(row.device_id) for row in rows]
+    else:
+        rows = [_Row(location, device.device_id, []) for location, device in listed]
+        devices = [device for _, device in listed]
     with _locate_field_errors(rows):
-        yield [row.device_id for row in rows if row.device_id]
+        yield devices
 
 
 @contextmanager

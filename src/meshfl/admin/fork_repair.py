@@ -34,7 +34,7 @@ def select_newest_epoch(
     if not survivors:
         raise InputError(
             "no data directory holds the fleet's clusters; pass a surviving one with --data-dir, "
-            "or start a new fleet with `meshfl init`"
+            "resume running nodes with --destroyed FILE, or start a new fleet with `meshfl init`"
         )
     survivors = _omit_outdated_recoveries(survivors, generations)
     fleet_id = max(survivors, key=lambda survivor: survivor.epoch.number).fleet_id

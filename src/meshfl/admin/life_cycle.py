@@ -101,6 +101,11 @@ class FleetIndex:
             message += f"; give the exact spelling for {format_names(list(map(ascii, matches)))}"
         raise FieldError(message, "device_id", device_id)
 
+    def is_revoked(self, device_id: str) -> bool:
+        """Return whether a revoked device had this exact spelling, and no present one has."""
+        spellings = self._spellings.get(normalize_identifier(device_id), ())
+        return device_id in spellings and device_id not in self.devices
+
     def find_reusable_identifiers(self) -> set[str]:
         """Return the revoked identifiers that are equivalent to none of a present device."""
         groups = self._spellings.values() if None in self._registry.device_ids else ()

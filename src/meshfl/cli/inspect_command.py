@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from meshfl.cli import client_options as options
-from meshfl.client.inspection import describe_absence
+from meshfl.client.inspection import ABSENCE_LIST_TITLE, describe_absence
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.errors import InputError, MeshflError
 
@@ -35,7 +35,7 @@ def run_list(
         options.print_json(absences.devices)
     else:
         age = timedelta(seconds=absences.age_seconds)
-        print(f"Voters that missed the proposer's last wave, {age} ago: {len(absences.devices):,}")
+        print(f"{ABSENCE_LIST_TITLE}, {age} ago: {len(absences.devices):,}")
         # A rich table takes a minute for 100,000 rows.
         for device in absences.devices:
             name = device.device_id or f"index {device.index}"
@@ -44,7 +44,8 @@ def run_list(
     if not absences.has_quorum:
         typer.echo(
             "warning: that wave had no quorum, so these devices may be running on the other side "
-            "of a cut; ask another node before you revoke any",
+            "of a cut; ask another node before you revoke any; if they are destroyed, end the "
+            "pause with `meshfl recover --destroyed FILE`",
             err=True,
         )
     if unnamed_count := sum(device.device_id is None for device in absences.devices):

@@ -1,16 +1,20 @@
 """`meshfl recover`."""
 
+from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 from rich.console import Console
 
+from meshfl.admin.settings import DEFAULT_WAIT_SECONDS
 from meshfl.cli.client_options import JsonOption, print_json, print_table
-from meshfl.cli.operator_options import RevokeMissingOption
+from meshfl.cli.fleet_command import WaitOption
+from meshfl.cli.operator_options import RevokeMissingOption, UrlOption
 from meshfl.errors import InputError
 
 if TYPE_CHECKING:
+    from meshfl.admin.destroyed_devices import RegionStatement
     from meshfl.admin.recovery import RecoveryResult
 
 
@@ -27,6 +31,17 @@ def run_recover(
             "Default: those in the state directory.",
         ),
     ] = None,
+    destroyed_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--destroyed",
+            metavar="FILE",
+            help="Resume running nodes through a gateway, and revoke these devices for good: the "
+            "output of `meshfl device list --absent`, or a table with a column device_id.",
+        ),
+    ] = None,
+    urls: UrlOption = None,
+    wait_seconds: WaitOption = DEFAULT_WAIT_SECONDS,
     source_options: Annotated[
         list[str] | None,
         typer.Option(
@@ -57,9 +72,23 @@ def run_recover(
     revokes_missing: RevokeMissingOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Start a new fleet generation from surviving data directories. Stop their nodes first."""
+    """Start a new fleet generation after a lost quorum.
+
+    With --destroyed, over half of the devices must be running. Otherwise it converts the surviving
+    data directories; stop their nodes first.
+    """
     from meshfl.admin.recovery import recover_fleet, rejoin_directories
 
+    if destroyed_path is not None:
+        if data_directories or source_options or rejoin or revokes_missing:
+            raise InputError(
+                "--destroyed works on running nodes, and excludes --data-dir, --train-from, "
+                "--rejoin and --revoke-missing"
+            )
+        _resume_fleet(state_directory, destroyed_path, urls, region, dry_run, wait_seconds, as_json)
+        return
+    if urls:
+        raise InputError("--url needs --destroyed FILE; without it, recovery works on the disks")
     if rejoin:
         if dry_run or source_options or not data_directories:
             raise InputError(
@@ -97,6 +126,65 @@ def run_recover(
     else:
         nodes = f"Every node of {region!r}" if region else "Every node"
         print(f"{nodes} needs its updated node.toml from {state_directory}.")
+
+
+def _resume_fleet(
+    state_directory: Path,
+    path: Path,
+    urls: list[str] | None,
+    region: str,
+    dry_run: bool,
+    wait_seconds: float,
+    as_json: bool,
+) -> None:
+    from meshfl.admin.destroyed_devices import Action, declare_destroyed
+
+    statements = declare_destroyed(
+        state_directory,
+        path,
+        urls=urls or (),
+        region=region or None,
+        dry_run=dry_run,
+        wait_seconds=wait_seconds,
+        report_plan=lambda statement: typer.echo(describe_plan(statement), err=as_json),
+    )
+    if as_json:
+        print_json(statements)
+    elif dry_run:
+        print("Dry run: nothing was changed.")
+    else:
+        for statement in (item for item in statements if item.action is Action.RESUME):
+            print(describe_outcome(statement))
+
+
+def describe_plan(statement: "RegionStatement") -> str:
+    from meshfl.admin.destroyed_devices import Action
+
+    label = f"region {statement.region!r}: " if statement.region else ""
+    if statement.action is Action.NONE:
+        return f"{label}The listed devices are revoked, and no generation is due."
+    if statement.action is Action.SKIP:
+        return (
+            f"{label}Skipped, since it has a quorum. Revoke its {len(statement.device_ids):,} "
+            "listed devices with `meshfl device revoke`."
+        )
+    return (
+        f"{label}{statement.present_count:,} of {statement.roster_size:,} voters answered "
+        f"{timedelta(seconds=statement.age_seconds)} ago. The statement revokes "
+        f"{len(statement.device_ids):,} devices for good, and starts a generation of "
+        f"{statement.survivor_count:,} voters above epoch {statement.first_epoch}. "
+        "Each cluster gets a new identifier, and trains from its newest model."
+    )
+
+
+def describe_outcome(statement: "RegionStatement") -> str:
+    label = f"region {statement.region!r}: " if statement.region else ""
+    if statement.epoch is None:
+        return (
+            f"{label}Published, but not yet in effect. `meshfl status` shows what the fleet waits "
+            "for. Repeat the command to wait again."
+        )
+    return f"{label}Resumed at epoch {statement.epoch}."
 
 
 def parse_source_option(text: str) -> tuple[str, int]:

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from meshfl.client.schema import AbsentDevice, DeviceLookup
 
+ABSENCE_LIST_TITLE = "Voters that missed the proposer's last wave"
+
 
 class DeviceNames(NamedTuple):
     """The identifiers of a state directory."""

@@ -1,5 +1,6 @@
 """One case of the fault campaign: a seeded fleet, a fault phase, a liveness phase and checks."""
 
+import math
 import traceback
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
@@ -25,6 +26,7 @@ from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
 from meshfl.simulator.region_campaign import build_region_simulation, has_regions, run_regions
 from meshfl.simulator.replacements import has_replacement, run_replacement
 from meshfl.simulator.simulation import Simulation
+from meshfl.simulator.storms import has_resumed, run_storm_phase
 from meshfl.synthetic.scenarios import Territory
 
 # Ranges of the device count, and the share of cases in each.
@@ -200,6 +202,13 @@ def run_case(simulation: Simulation, *, allows_directives: bool = True) -> CaseR
             is_live = run_phases()
             if is_live and start_backup_phase(simulation):
                 is_live = run_phases()
+            reconnection.faults_end_time = math.inf
+            if is_live and run_storm_phase(simulation):
+                result.faults_end_time = reconnection.faults_end_time = simulation.time
+                end_time = simulation.time + LIVENESS_PHASE_ROUNDS * round_seconds
+                is_live = simulation.run_until(
+                    partial(has_resumed, simulation), end_time - simulation.time
+                ) and liveness.run_until_live(end_time - simulation.time)
             result.recovery_seconds = simulation.time - result.faults_end_time
             states = Counter((s.state, s.reason) for s in simulation.get_statuses().values())
     except Exception:

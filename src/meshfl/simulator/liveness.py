@@ -56,6 +56,8 @@ class ReconnectionCheck:
 
     def __init__(self, simulation: Simulation) -> None:
         self.violation: str | None = None
+        # The end of the faults that the injector does not know of.
+        self.faults_end_time = 0.0
         self._simulation = simulation
         options = simulation.plan.options
         write_delays = (f.write_delay_seconds for f in options.faults.faults if type(f) is SlowDisk)
@@ -79,7 +81,8 @@ class ReconnectionCheck:
             return
         rounds.append((time, epoch))
         oldest_time, oldest_epoch = rounds[0]
-        settled_time = simulation.injector.fault_free_since + self._settling_seconds
+        settled_time = max(simulation.injector.fault_free_since, self.faults_end_time)
+        settled_time += self._settling_seconds
         if self.violation or len(rounds) <= MAX_LAG_ROUNDS or oldest_time < settled_time:
             return
         if lagging := [
