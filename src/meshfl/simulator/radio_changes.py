@@ -203,7 +203,8 @@ class RadioChanges(NodeChanges):
         self._send_device_messages(device)
 
     def _send_device_messages(self, device: int) -> None:
-        if (boot := self._boots.get(device)) is None:
+        # A device may have just learned of its own revocation.
+        if (boot := self._boots.get(device)) is None or device not in self._running:
             return
         exchange = boot.exchange
         for revoked in exchange.peers.keys() - self._host.specs[device].neighbors:
