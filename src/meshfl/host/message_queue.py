@@ -16,8 +16,9 @@ class MessageQueue:
     def __init__(self) -> None:
         # Producers append to this deque directly, which saves a Python call per message.
         self.inbox: deque[Envelope] = deque()
-        # By target, messages that are older than those of `inbox`.
+        # By target, messages that are older than those of `inbox`, and their total number.
         self._mailboxes: dict[int, list[Envelope]] = {}
+        self._mailbox_message_count = 0
         # One target per message that entered a mailbox, which may have been emptied since.
         self._priority_queue: deque[int] = deque()
         self._notices: list[int] = []
@@ -26,7 +27,7 @@ class MessageQueue:
         self._selected: deque[Envelope] = deque()
 
     def __len__(self) -> int:
-        return len(self.inbox) + sum(map(len, self._mailboxes.values())) + len(self._selected)
+        return len(self.inbox) + self._mailbox_message_count + len(self._selected)
 
     @property
     def has_deferred_messages(self) -> bool:
@@ -36,7 +37,7 @@ class MessageQueue:
         """Yield the deferred messages, then all others, including those that are sent meanwhile."""
         if self._mailboxes:
             self._selected = deque(chain(*self._mailboxes.values(), self._selected))
-            self._mailboxes = {}
+            self._mailboxes, self._mailbox_message_count = {}, 0
         for queue in (self._selected, self.inbox):
             while queue:
                 yield queue.popleft()
@@ -53,6 +54,7 @@ class MessageQueue:
         while True:
             while selected:
                 yield selected.popleft()
+            self._mailbox_message_count += len(inbox)
             while inbox:
                 _, target, message = envelope = inbox.popleft()
                 if target in mailboxes:
@@ -73,10 +75,11 @@ class MessageQueue:
                 selected += mailboxes.pop(stack.pop(), ())
             else:
                 return
+            self._mailbox_message_count -= len(selected)
 
     def discard_messages(self, targets: Set[int]) -> None:
         for target in self._mailboxes.keys() & targets:
-            del self._mailboxes[target]
+            self._mailbox_message_count -= len(self._mailboxes.pop(target))
         for queue in (self.inbox, self._selected):
             kept = [envelope for envelope in queue if envelope[1] not in targets]
             queue.clear()
