@@ -6,7 +6,7 @@ LOWEST_TESTS ?= tests/readings tests/report tests/compatibility tests/end_to_end
 	tests/admin/test_placement.py tests/node/test_api.py tests/node/test_field_transport.py \
 	tests/operations/test_clients.py tests/operations/test_help.py
 
-.PHONY: install demo lint test test-lowest
+.PHONY: install compile demo lint test test-lowest
 
 install: .venv/.installed .venv/pandas
 
@@ -20,6 +20,10 @@ install: .venv/.installed .venv/pandas
 # command that reads a table, which costs 30 MB.
 .venv/pandas: | .venv/.installed
 	$(BIN)/pip install --quiet --no-deps --target $@ pandas
+
+# Used by every command with MESHFL_COMPILED=build/compiled.
+compile: install
+	$(BIN)/python -m meshfl.compiled build/compiled
 
 demo: install
 	$(BIN)/meshfl demo

@@ -79,10 +79,8 @@ class DelegationTask(ValidationTask):
         for delegation in self.request.delegations:
             index = delegation.total.cluster_index
             child = collect.retaining_children.get(index)
-            if delegation.collect_id == collect.request.header.wave_id and child in (
-                None,
-                *children,
-            ):
+            is_reachable = child is None or child in children
+            if delegation.collect_id == collect.request.header.wave_id and is_reachable:
                 parts = [delegation.total, *collect.retained_sums.pop(index, ())]
                 total = merge_sums(parts, self.participant.platform.aggregation)
                 delegations.append(replace(delegation, total=total))

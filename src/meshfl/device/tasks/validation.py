@@ -25,7 +25,7 @@ def _list_successors(
 
 class ValidationTask(WaveTask[Validation]):
     is_scoring: bool = False
-    losses: tuple[float, ...] | JobError | None = None
+    losses: tuple[float, ...] | JobError = ()
     results: tuple[ValidationResult, ...] = ()
 
     def add_answer(self, child: int, answer: Answer) -> None:
@@ -85,7 +85,7 @@ class ValidationTask(WaveTask[Validation]):
 
     def _handle_losses(self, losses: tuple[float, ...] | JobError | None) -> None:
         if self.waves.content is self:
-            self.is_scoring, self.losses = False, losses
+            self.is_scoring, self.losses = False, () if losses is None else losses
             self.resume()
 
     def _add_own_results(self) -> None:
