@@ -8,6 +8,7 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from meshfl.errors import InputError
+from meshfl.learning.sensor_status import inspect_sensor
 from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer, load_buffer
 from meshfl.readings.log import ReadingLog
 from meshfl.readings.posted import build_entries
@@ -233,10 +234,18 @@ def test_large_buffer_expands_a_recipe_again_instead_of_keeping_it(tmp_path):
         for (actual_devices, actual), (expected_devices, expected) in pairs:
             assert (actual_devices, actual.first_step) == (expected_devices, expected.first_step)
             assert_array_equal(actual.values, expected.values)
+    for device in range(200):
+        actual, expected = (buffer.get_window(device, 5) for buffer in (large, small))
+        assert actual.first_step == expected.first_step
+        assert_array_equal(actual.values, expected.values)
+    for buffer in large, small:
+        buffer.add_readings(8, [buffer.get_window(8, 1).end_step * 900], [1.5])
+        assert buffer.get_window(8, 1).values.tolist() == [1.5]
     tracemalloc.start()
     try:
         assert sum(len(members) for members, _ in large.get_batches(range(200, 600))) == 400
+        assert all(inspect_sensor(large, device) for device in range(200, 600))
         retained_bytes, _ = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    assert retained_bytes < 400 * 1000
+    assert retained_bytes < 400 * 2000
