@@ -18,7 +18,8 @@ from meshfl.learning.optimizers import Optimizer
 
 def compute_outputs(parameters: Parameters, inputs: Floats) -> Floats:
     hidden, output, skip = parameters.values()
-    return np.asarray(output @ _compute_units(hidden, inputs) + skip @ inputs[:, -skip.shape[1] :])
+    units = _compute_units(hidden.mT, inputs)
+    return np.asarray(output @ units.mT + skip @ inputs[:, -skip.shape[1] :])
 
 
 def train_deltas(
@@ -34,30 +35,34 @@ def train_deltas(
     `differentiate_loss` maps errors, output minus target, to the derivative of the loss.
     """
     origin = flatten_parameters(parameters)
-    tensors = [part.copy() for part in unflatten_parameters(origin + deltas, parameters).values()]
+    hidden, output, skip = unflatten_parameters(origin + deltas, parameters).values()
+    # With units as the last axis, no large product transposes its second factor, which takes
+    # OpenBLAS 60% longer with AVX-512.
+    hidden, output, skip = tensors = hidden.mT.copy(), output.copy(), skip.copy()
     optimizers = [create_optimizer() for _ in tensors]
-    hidden, output, skip = tensors
     units = None
     for inputs, targets in minibatches:
         units, skipped = _compute_units(hidden, inputs, units), inputs[:, -skip.shape[2] :]
-        errors = output @ units
+        errors = output @ units.mT
         errors += skip if skip.shape[2] == 1 else skip @ skipped
         errors -= targets
         output_gradient = differentiate_loss(errors)
         output_gradient *= np.float32(optimizers[0].gradient_scale / targets[0].size)
-        upper_gradients = output_gradient @ units.mT, output_gradient @ skipped.mT
+        upper_gradients = output_gradient @ units, output_gradient @ skipped.mT
         is_active = units > 0
         # One buffer for the units and their gradient keeps a step within the processor's cache.
-        unit_gradient = np.matmul(output.mT, output_gradient, out=units)
+        unit_gradient = np.matmul(output_gradient.mT, output, out=units)
         unit_gradient *= is_active
-        gradients = unit_gradient @ inputs.mT, *upper_gradients
+        gradients = inputs @ unit_gradient, *upper_gradients
         for tensor, optimizer, gradient in zip(tensors, optimizers, gradients, strict=True):
             tensor -= optimizer.compute_step(gradient)
-    return np.hstack([tensor.reshape(len(deltas), -1) for tensor in tensors]) - origin
+    parts = hidden.mT, output, skip
+    return np.hstack([part.reshape(len(deltas), -1) for part in parts]) - origin
 
 
 def _compute_units(hidden: Floats, inputs: Floats, buffer: Floats | None = None) -> Floats:
-    units: Floats = np.matmul(hidden, inputs, out=buffer)
+    """Return [device, sample, unit]. Here `hidden` is [device, input, unit]."""
+    units: Floats = np.matmul(inputs.mT, hidden, out=buffer)
     # With a scalar 0, NumPy would not use its vectorized loop.
     np.maximum(units, _get_zeros(units.shape[-2:]), out=units)
     return units
