@@ -9,14 +9,13 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Protocol
 
+from msgspec import field
 from msgspec.structs import replace
 
 from meshfl.cluster_trees.wire.messages import Retain
 from meshfl.device.tasks.base import READY
 from meshfl.device.tasks.collect import CollectTask
-from meshfl.device.wave_participant import WaveParticipant
 from meshfl.protocol.answers import Answer, CollectAnswer
-from meshfl.protocol.round_messages import Collect
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.wire.reports import ClusterSum
 
@@ -29,30 +28,21 @@ class Relays(Protocol):
     def end_training(self) -> None: ...
 
 
-class ClusterCollectTask(CollectTask):
-    def __init__(
-        self,
-        request: Collect,
-        participant: WaveParticipant,
-        relays: Relays,
-        planned_routes: dict[int, int],
-    ) -> None:
-        super().__init__(request, participant)
-        self.get_training()
-        self.relays = relays
-        # By cluster index: the child toward the aggregator, as the newest election has planned it.
-        self.planned_routes = planned_routes
-        # Those of them that were told to retain sums in this wave.
-        self.retaining_children: dict[int, int] = {}
-        # By cluster index, for each cluster that this device retains.
-        self.retained_sums: dict[int, list[ClusterSum]] = {}
-        # TrainingReport.diverted_counts that were not yet forwarded.
-        self.diverted_counts: Counter[int] = Counter()
-        # By child and cluster index.
-        self.update_counts: Counter[tuple[int, int]] = Counter()
-        self.is_started = False
-        # It leaves after the task's state has advanced, since a hub then takes its answer at once.
-        self.own_sum: ClusterSum | None = None
+class ClusterCollectTask(CollectTask, kw_only=True):
+    relays: Relays
+    # By cluster index: the child toward the aggregator, as the newest election has planned it.
+    planned_routes: dict[int, int]
+    # Those of them that were told to retain sums in this wave.
+    retaining_children: dict[int, int] = field(default_factory=dict)
+    # By cluster index, for each cluster that this device retains.
+    retained_sums: dict[int, list[ClusterSum]] = field(default_factory=dict)
+    # TrainingReport.diverted_counts that were not yet forwarded.
+    diverted_counts: Counter[int] = field(default_factory=Counter)
+    # By child and cluster index.
+    update_counts: Counter[tuple[int, int]] = field(default_factory=Counter)
+    is_started: bool = False
+    # It leaves after the task's state has advanced, since a hub then takes its answer at once.
+    own_sum: ClusterSum | None = None
 
     def resume(self) -> None:
         if not self.is_started:

@@ -7,16 +7,16 @@ the model that it has chosen.
 
 from collections.abc import Iterable
 
+from msgspec import field
 from msgspec.structs import replace
 
 from meshfl.cluster_trees.collect_task import ClusterCollectTask
 from meshfl.cluster_trees.delegation import Election, build_outcome, choose_donors
 from meshfl.cluster_trees.wire.delegation import Delegation, Outcome
 from meshfl.device.tasks.validation import ValidationTask
-from meshfl.device.wave_participant import WaveParticipant
 from meshfl.protocol.answers import Answer, ValidationAnswer
 from meshfl.protocol.records import ClusterEntry
-from meshfl.protocol.round_messages import ModelTransfer, Validation
+from meshfl.protocol.round_messages import ModelTransfer
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.candidates import RoundInputs, build_candidate_sets, is_exchange_due
 from meshfl.rounds.selection import CandidateSet
@@ -24,27 +24,22 @@ from meshfl.rounds.sums import compact_sum, merge_sums
 from meshfl.rounds.validation import choose_domains
 
 
-class DelegationTask(ValidationTask):
-    def __init__(
-        self, request: Validation, participant: WaveParticipant, collect: ClusterCollectTask
-    ) -> None:
-        super().__init__(request, participant)
-        self.collect = collect
-        self.port, self.models = participant.port, participant.models
-        # By child. The device's own are under NO_DEVICE.
-        self.delegations: dict[int, list[Delegation]] | None = None
-        self.required_hashes: set[bytes] = set()
-        self.candidate_sets: list[CandidateSet] = []
-        self.outcomes: tuple[Outcome, ...] = ()
+class DelegationTask(ValidationTask, kw_only=True):
+    collect: ClusterCollectTask
+    # By child. The device's own are under NO_DEVICE.
+    delegations: dict[int, list[Delegation]] | None = None
+    required_hashes: set[bytes] = field(default_factory=set)
+    candidate_sets: list[CandidateSet] = field(default_factory=list)
+    outcomes: tuple[Outcome, ...] = ()
 
     def add_answer(self, child: int, answer: Answer) -> None:
         super().add_answer(child, answer)
         assert type(answer) is ValidationAnswer
         self.outcomes += answer.outcomes
         for choice in filter(None, (outcome.choice for outcome in answer.outcomes)):
-            self.models.handle_transfer(ModelTransfer(choice.model, choice.base_hash))
-            self.models.pin_models((choice.model_hash,))
-            self.models.add_recipients(choice.model_hash, (child,))
+            self.participant.models.handle_transfer(ModelTransfer(choice.model, choice.base_hash))
+            self.participant.models.pin_models((choice.model_hash,))
+            self.participant.models.add_recipients(choice.model_hash, (child,))
 
     def take_final_answers(self) -> tuple[ValidationAnswer]:
         (answer,) = super().take_final_answers()
@@ -55,7 +50,7 @@ class DelegationTask(ValidationTask):
             if result := results.get(candidate_set.cluster_index):
                 # The proposer adds holders if these span too few failure domains.
                 candidate_set.add_result(result, locations=())
-            outcomes += (build_outcome(candidate_set, self.port.index),)
+            outcomes += (build_outcome(candidate_set, self.participant.port.index),)
         return (replace(answer, outcomes=outcomes),)
 
     def _apply_request(self) -> bool:
@@ -66,7 +61,7 @@ class DelegationTask(ValidationTask):
                 self._follow_policy()
                 self.delegations = self._route_delegations()
                 self._request_models(self.delegations.get(NO_DEVICE, ()))
-            if not self.required_hashes.isdisjoint(self.models.requests):
+            if not self.required_hashes.isdisjoint(self.participant.models.requests):
                 return False
             self._solve_sums(self.delegations.pop(NO_DEVICE, ()))
             self._forward_request(self.delegations)
@@ -111,17 +106,17 @@ class DelegationTask(ValidationTask):
         relayed = (entries[other.total.cluster_index] for other in self.request.delegations)
         for entry in (*required, *relayed):
             if entry.head.model_hash:
-                self.models.request_model(entry.head.model_hash)
+                self.participant.models.request_model(entry.head.model_hash)
 
     def _solve_sums(self, own_delegations: Iterable[Delegation]) -> None:
-        entries, models = list(self.replica.head.record.clusters), self.models
+        entries, models = list(self.replica.head.record.clusters), self.participant.models
         sums, rejection_counts = {}, {}
         for delegation in own_delegations:
             index = delegation.total.cluster_index
             entry = entries[index] = replace(entries[index], member_count=delegation.member_count)
             best_hash = b"" if delegation.total.comparison else entry.best_hash
             if {entry.head.model_hash, best_hash} - {b""} - models.models.keys():
-                self.outcomes += (Outcome(delegation.total, self.port.index),)
+                self.outcomes += (Outcome(delegation.total, self.participant.port.index),)
             else:
                 sums[index] = delegation.total
                 rejection_counts[entry.head.cluster_id] = delegation.rejection_count
@@ -133,7 +128,7 @@ class DelegationTask(ValidationTask):
         groups, domains = request.groups, request.domains
         for candidate_set in self.candidate_sets:
             for candidate in candidate_set.candidates:
-                self.models.add_model(candidate)
+                self.participant.models.add_model(candidate)
             if candidate_set.candidates:
                 groups += (candidate_set.build_group(request.scope),)
                 domains += choose_domains(waves.own_domains, waves.children.values())
@@ -149,7 +144,7 @@ class DelegationTask(ValidationTask):
         waves.open_wave(request, self, reversed(routes.items()))
 
     def _compact_sum(self, delegation: Delegation) -> Delegation:
-        if not self.port.has_field_links:
+        if not self.waves.has_field_links:
             return delegation
         return replace(
             delegation, total=compact_sum(delegation.total, self.participant.platform.aggregation)

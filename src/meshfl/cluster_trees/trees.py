@@ -22,7 +22,7 @@ from meshfl.device.wave_participant import WaveParticipant
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
-from meshfl.protocol.round_messages import Collect, Validation
+from meshfl.protocol.round_messages import Validation
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.models import ModelRoute
@@ -63,11 +63,11 @@ class ClusterTrees:
         # The device's part in the newest collect wave.
         self.collect: ClusterCollectTask | None = None
 
-    def create_collect_task(
-        self, request: Collect, participant: WaveParticipant
-    ) -> ClusterCollectTask:
+    def create_collect_task(self, *fields: Any) -> ClusterCollectTask:
+        """`fields` are those of WaveTask."""
         routes = {} if self.collect is None else self.collect.planned_routes
-        self.collect = ClusterCollectTask(request, participant, self, routes)
+        self.collect = ClusterCollectTask(*fields, relays=self, planned_routes=routes)
+        self.collect.get_training()
         return self.collect
 
     def create_validation_task(
@@ -76,7 +76,8 @@ class ClusterTrees:
         if not (request.delegations and self.collect):
             return SharedTreePaths.create_validation_task(request, participant)
         # The task forwards the request itself, with the groups that it adds.
-        return DelegationTask(request, participant, self.collect), ()
+        fields = request, participant, self._waves, participant.replica
+        return DelegationTask(*fields, collect=self.collect), ()
 
     def create_validation_driver(self, *arguments: Any) -> ClusterValidationDriver:
         return ClusterValidationDriver(lambda: self.collect, *arguments)

@@ -14,7 +14,7 @@ from meshfl.device.validation import ValidationDriver
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
-from meshfl.protocol.round_messages import Collect, Validation
+from meshfl.protocol.round_messages import Validation
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.models import ModelCache
@@ -33,7 +33,7 @@ class AggregationPaths(Protocol):
     def models(self) -> ModelCache: ...
 
     @property
-    def create_collect_task(self) -> Callable[[Collect, "WaveParticipant"], CollectTask]: ...
+    def create_collect_task(self) -> Callable[..., CollectTask]: ...
 
     def create_validation_task(
         self, request: Validation, participant: "WaveParticipant"
@@ -80,7 +80,8 @@ class SharedTreePaths:
     def create_validation_task(
         request: Validation, participant: "WaveParticipant"
     ) -> tuple[ValidationTask, ValidationRoutes]:
-        return ValidationTask(request, participant), reversed(participant.route_validation(request))
+        task = ValidationTask(request, participant, participant.waves, participant.replica)
+        return task, reversed(participant.route_validation(request))
 
     def handle_field_proposal(self) -> None:
         self.models.defer_pushes()

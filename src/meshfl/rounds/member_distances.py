@@ -17,7 +17,6 @@ _MAX_HOP_COUNT = 255
 
 # By cluster index, up to SAMPLE_SIZE hop counts in ascending order.
 Distances = dict[int, bytes]
-NO_DISTANCES: Mapping[int, Distances] = {}
 
 
 def _list_nearest_members(

@@ -4,25 +4,29 @@ from collections.abc import Mapping
 
 from meshfl.protocol.locations import merge_locations
 from meshfl.protocol.workload import Aggregation
-from meshfl.rounds.member_distances import NO_DISTANCES, Distances
+from meshfl.rounds.member_distances import Distances
 from meshfl.rounds.settings_trial import merge_failures
 from meshfl.rounds.sums import compact_sum, merge_sums
 from meshfl.rounds.wire.reports import ClusterSum, TrainingReport, TrialFailures
 
+_NO_DISTANCES: Mapping[int, Distances] = {}
+_NO_MODELS: frozenset[bytes] = frozenset()
+
 
 class TrainingMerger:
-    domains: tuple[int, ...] = ()
-    # By child. With `count_members`, they route the validations that follow.
-    distances: Mapping[int, Distances] = NO_DISTANCES
-    origin_models: frozenset[bytes] = frozenset()
-    # Those that were not yet forwarded.
-    trial_failures: TrialFailures | None = None
+    __slots__ = ("child_counts", "distances", "domains", "origin_models", "sums", "trial_failures")
 
     def __init__(self) -> None:
         # By cluster index, the sums that were not yet forwarded.
         self.sums: dict[int, list[ClusterSum]] = {}
-        # The child, the cluster index and the member count of each sum that was added.
+        # The child, the cluster index and the member count of each sum that was added; and by
+        # child, the distances. They route the validations that follow.
         self.child_counts: list[tuple[int, int, int]] = []
+        self.distances = _NO_DISTANCES
+        self.domains: tuple[int, ...] = ()
+        self.origin_models = _NO_MODELS
+        # Those that were not yet forwarded.
+        self.trial_failures: TrialFailures | None = None
 
     def count_members(self) -> dict[tuple[int, int], int]:
         """Return the members that have answered, by child and cluster index."""

@@ -14,6 +14,10 @@ from collections.abc import Sequence
 from enum import IntEnum, auto
 from typing import TYPE_CHECKING, Generic, TypeVar
 
+from msgspec import Struct
+
+from meshfl.device.replica import Replica
+from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer
 from meshfl.protocol.round_messages import Request
 
@@ -35,22 +39,21 @@ ANSWERING_STATES = (WORKING, READY)
 RequestT = TypeVar("RequestT", bound=Request)
 
 
-class WaveTask(Generic[RequestT]):
+class WaveTask(Struct, Generic[RequestT], eq=False):
     """Implements mesh.waves.WaveContent.
 
-    Every device creates one per wave. So a field that most devices never change has an immutable
-    default in its class, and rare work is tested for before it is called.
+    Every device creates one per wave. As a Struct, it is created without a Python call, and its
+    defaults are slots. A plain class with the same defaults makes an epoch 6% slower.
     """
 
+    request: RequestT
+    participant: "WaveParticipant"
+    # Those of `participant`.
+    waves: Waves
+    replica: Replica
+    state: TaskState = CATCHING_UP
     # In a census or collect wave, each child with each vote set that it sent. See inspection.relay.
     child_voters: tuple[tuple[int, bytes], ...] = ()
-
-    def __init__(self, request: RequestT, participant: "WaveParticipant") -> None:
-        self.request = request
-        self.participant = participant
-        self.waves = participant.waves
-        self.replica = participant.replica
-        self.state = CATCHING_UP
 
     def resume(self) -> None:
         replica, header = self.replica, self.request.header

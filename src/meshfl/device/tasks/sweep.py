@@ -56,4 +56,5 @@ def create_sweep_task(request: Propose, participant: "WaveParticipant") -> Propo
         participant.port.send(waves.position.parent, reply)
     if depth:
         request = replace(request, sweep_depth=depth - 1)
-    return SweepTask(request, participant) if depth > 1 else ProposeTask(request, participant)
+    task_type = SweepTask if depth > 1 else ProposeTask
+    return task_type(request, participant, waves, participant.replica)
