@@ -11,45 +11,37 @@ from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import Collect
 
 
-class Surveyor:
-    """Builds one device's contribution."""
+def is_survey_ready(request: Collect, membership: Membership) -> bool:
+    """A summary needs the signature, and so does an uncounted device's request to join."""
+    return membership.is_signature_known or (membership.is_counted and not request.needs_summary)
 
-    __slots__ = ("_device_id", "_edges", "_membership")
 
-    def __init__(self, device_id: str, membership: Membership, edges: SimilarityEdges) -> None:
-        self._device_id = device_id
-        self._membership = membership
-        self._edges = edges
-
-    def is_ready(self, request: Collect) -> bool:
-        """A summary needs the signature, and so does an uncounted device's request to join."""
-        membership = self._membership
-        return membership.is_signature_known or (
-            membership.is_counted and not request.needs_summary
-        )
-
-    def build_survey(self, request: Collect, head: Epoch, is_member: bool) -> Survey | None:
-        membership = self._membership
-        is_notable = membership.is_outlier or membership.is_refreshed or not membership.signature
-        if not (is_notable or request.needs_summary or request.needs_edges):
-            return None
-        if request.needs_summary and not self.is_ready(request):
+def build_survey(
+    request: Collect,
+    head: Epoch,
+    device_id: str,
+    membership: Membership,
+    edges: SimilarityEdges,
+    is_member: bool,
+) -> Survey | None:
+    """Return one device's contribution."""
+    is_missing = membership.is_signature_known and membership.signature is None
+    totals = summary = None
+    if request.needs_summary:
+        if not is_survey_ready(request, membership):
             membership.first_survey = FirstSurvey.UNUSABLE
             return Survey(pending_count=1)
-        totals = summary = None
-        if request.needs_summary and (signature := membership.enter_survey(head)):
-            summary = summarize_signature(signature, self._device_id, len(head.roster))
-        is_surveyed = summary is not None
-        if is_member and request.needs_edges and self._edges.is_measuring:
-            cut_weight, volume, _ = self._edges.get_weights(head)
-            totals = {membership.cluster_index: (int(is_surveyed), cut_weight, volume)}
-        elif is_member and is_surveyed:
-            totals = {membership.cluster_index: (1, 0.0, 0.0)}
-        is_missing = membership.is_signature_known and membership.signature is None
-        if totals or summary or is_missing or membership.is_outlier or membership.is_refreshed:
-            counts = int(membership.is_outlier), int(membership.is_refreshed)
-            return Survey(*counts, totals, summary, int(is_missing))
-        return None
+        if signature := membership.enter_survey(head):
+            summary = summarize_signature(signature, device_id, len(head.roster))
+    if is_member and request.needs_edges and edges.is_measuring:
+        cut_weight, volume, _ = edges.get_weights(head)
+        totals = {membership.cluster_index: (int(summary is not None), cut_weight, volume)}
+    elif is_member and summary is not None:
+        totals = {membership.cluster_index: (1, 0.0, 0.0)}
+    if totals or summary or is_missing or membership.is_outlier or membership.is_refreshed:
+        counts = int(membership.is_outlier), int(membership.is_refreshed)
+        return Survey(*counts, totals, summary, int(is_missing))
+    return None
 
 
 def merge_membership_reports(

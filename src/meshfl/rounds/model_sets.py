@@ -4,7 +4,7 @@ Devices with the same clusters in their subtrees hold equal sets and receive equ
 therefore computes each transition once, and its devices share the result.
 """
 
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.records import Epoch, Model, open_model
@@ -30,7 +30,8 @@ class ModelSet:
         self.pinned = pinned
 
 
-class PushResult(NamedTuple):
+@dataclass(slots=True)
+class PushResult:
     held: ModelSet
     # The models that could be decoded, each with its cluster mask.
     models: tuple[tuple[int, Model], ...]
