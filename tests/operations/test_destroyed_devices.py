@@ -1,6 +1,7 @@
 """`meshfl recover --destroyed` through one gateway, on real nodes."""
 
 import json
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -153,8 +154,12 @@ def test_too_few_survivors_and_bad_lists_sign_nothing_and_an_interrupted_run_res
     with patch.object(destroyed_devices, "issue_change", side_effect=KeyboardInterrupt):
         assert run_command(*command).exit_code
     assert count_changes(fleet) == 1
+    assert "revokes 0 devices" in run_command(*command, "--dry-run").output
+    assert fleet.get_client(0).get_changes(0, limit=0).change_count == 0
     assert "Resumed at epoch" in run_command(*command).output
     fleet.wait_for_new_version(*range(5))
+    for node in range(5):
+        wait_until(partial(fleet.get_client(node).send_request, "GET", "/readyz"))
     replay = run_command(*command[:3], *get_options(fleet, state=stale_state))
     assert "no generation is due" in replay.output
     assert fleet.get_client(0).get_changes(0, limit=0).change_count == 2

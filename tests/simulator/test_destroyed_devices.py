@@ -329,3 +329,13 @@ def test_the_checker_allows_the_survivor_quorum_only_for_new_names(field, expect
     entries = [replace(e, event=forged) if e.event == first else e for e in simulation.entries]
     verdict = verify_entries(entries, assume_complete=True)
     assert expected_rule in {violation.rule for violation in verdict.violations}
+
+
+def test_the_survivors_histories_suffice_for_the_checker():
+    with start_fleet() as simulation:
+        run_storm(simulation)
+        declare_nodes(simulation)
+        check_generation(simulation)
+    names = {f"node-{node}" for node in SURVIVING_NODES}
+    verdict = verify_entries(entry for entry in simulation.entries if entry.node in names)
+    assert verdict.passed, verdict.format_text()

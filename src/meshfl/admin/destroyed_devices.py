@@ -94,6 +94,9 @@ def declare_destroyed(
         for statement in statements.values():
             report_plan(statement)
         resumed = {n: s for n, s in statements.items() if s.action is Action.RESUME and not dry_run}
+        if dry_run:
+            # An interrupted run may have left changes that are not published yet.
+            changes.changes.clear()
         for name, statement in resumed.items():
             _sign_statement(changes, name, statement)
     deadline, loop = time.monotonic() + wait_seconds, RegionLoop(resumed)
