@@ -126,6 +126,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Rotating the certificate authority](authority-rotation.md)
 - [Trying a change of settings before it applies](settings-trial.md)
 - [Recovery after a lost quorum](recovery.md)
+- [Resuming after a storm through one gateway](destroyed-devices.md)
 - [The policy records which versions a rollback withdrew](recorded-withdrawals.md)
 
 ## Speed

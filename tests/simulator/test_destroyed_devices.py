@@ -3,10 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.radio.mesh_queries import list_absent_devices
 from meshfl.admin.recovery import EPOCH_STRIDE
 from meshfl.archive import layout
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
+from meshfl.inspection.wire.messages import MAX_ABSENCE_AGE_SECONDS
 from meshfl.membership.generation_plan import plan_generation
 from meshfl.protocol.history import Decide, Halt, Propose, Save, Serve, Vote
 from meshfl.protocol.policy import Rollback, SetFrozen, StartGeneration
@@ -19,6 +21,7 @@ from tests.support.simulated_fleet import (
     cut_off_nodes,
     get_newest_epoch,
     group_members,
+    set_running,
     start_simulation,
 )
 
@@ -339,3 +342,22 @@ def test_the_survivors_histories_suffice_for_the_checker():
     names = {f"node-{node}" for node in SURVIVING_NODES}
     verdict = verify_entries(entry for entry in simulation.entries if entry.node in names)
     assert verdict.passed, verdict.format_text()
+
+
+def test_a_query_during_the_pause_finds_a_device_that_has_returned_since_the_last_census():
+    fleet = LightFleet(200, 1, round_interval_seconds=3600)
+    with start_simulation(fleet, "wisun-150") as simulation:
+        simulation.run_for(600)
+        dead = list(range(1, 200, 3))
+        set_running(simulation, range(200), False)
+        set_running(simulation, sorted(set(range(200)) - set(dead)), True)
+        simulation.run_for(4 * 3600)
+        list_absent_devices(simulation, 0)
+        simulation.run_for(120)
+        set_running(simulation, [dead.pop()], True)
+        simulation.run_for(MAX_ABSENCE_AGE_SECONDS)
+        bounds, [page] = list_absent_devices(simulation, 0)
+        assert len(bounds) == len(dead) + 1 and page.result.age_seconds >= MAX_ABSENCE_AGE_SECONDS
+        simulation.run_for(MAX_ABSENCE_AGE_SECONDS / 2)
+        bounds, [page] = list_absent_devices(simulation, 0)
+        assert list(bounds) == dead and page.result.age_seconds < MAX_ABSENCE_AGE_SECONDS

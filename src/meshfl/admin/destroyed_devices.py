@@ -29,6 +29,7 @@ from meshfl.admin.regional_life_cycle import revoke_devices
 from meshfl.admin.registry import select_regions
 from meshfl.admin.settings import DEFAULT_WAIT_SECONDS
 from meshfl.client.fleet import FleetClient
+from meshfl.client.inspection import CENSUS_TIMEOUT_SECONDS
 from meshfl.client.node import NodeError
 from meshfl.client.regions import RegionLoop
 from meshfl.client.status import format_names
@@ -188,6 +189,11 @@ def _plan_statement(change: FleetChange, device_ids: Sequence[str]) -> RegionSta
 
 def _check_survivors(statement: RegionStatement) -> None:
     roster_size, present_count = statement.roster_size, statement.present_count
+    if statement.age_seconds > CENSUS_TIMEOUT_SECONDS:
+        raise MeshflError(
+            f"the proposer's last wave ended {statement.age_seconds} s ago, and devices may have "
+            "returned since, so nothing was changed; repeat the command"
+        )
     if 2 * present_count <= roster_size:
         raise InputError(
             f"only {present_count:,} of {roster_size:,} voters answer, and the survivors must "

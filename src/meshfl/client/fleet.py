@@ -1,5 +1,6 @@
 """Concurrent requests to the nodes of a fleet. A dead or paused node costs one timeout at most."""
 
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from http import HTTPStatus
@@ -8,7 +9,13 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from meshfl.client.coverage import Coverage
-from meshfl.client.inspection import AbsenceList, DeviceNames, complete_reason
+from meshfl.client.inspection import (
+    CENSUS_POLL_SECONDS,
+    CENSUS_TIMEOUT_SECONDS,
+    AbsenceList,
+    DeviceNames,
+    complete_reason,
+)
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.overloads import OverloadList, merge_overloads
 from meshfl.client.regions import RegionLoop, join_fleets
@@ -32,6 +39,7 @@ from meshfl.client.status import (
     join_statuses,
 )
 from meshfl.errors import InputError, MeshflError
+from meshfl.inspection.wire.messages import MAX_ABSENCE_AGE_SECONDS
 
 # Each request holds a file descriptor, and the usual limit per process is 1,024.
 MAX_CONCURRENT_REQUESTS = 512
@@ -297,10 +305,18 @@ class FleetClient:
         gateway, names = self._select_gateway(region_name, summaries)
         pages: list[AbsenceLookup] = []
         start_index: int | None = 0
+        deadline = time.monotonic() + CENSUS_TIMEOUT_SECONDS
         while start_index is not None:
             page = wait_for_lookup(gateway, partial(gateway.poll_absent_devices, start_index))
             if page.status != "found":
                 raise NodeError(gateway.url, f"the proposer is unreachable: {page.reason}")
+            is_outdated = (
+                not (pages or page.has_quorum) and page.age_seconds >= MAX_ABSENCE_AGE_SECONDS
+            )
+            if is_outdated and time.monotonic() < deadline:
+                # The query has started a census.
+                time.sleep(CENSUS_POLL_SECONDS)
+                continue
             if page.next_index is not None and page.next_index <= start_index:
                 raise NodeError(gateway.url, f"the page at index {start_index} does not advance")
             pages.append(page)

@@ -9,6 +9,9 @@ from msgspec.structs import replace
 
 from meshfl.client.schema import AbsentDevice, DeviceLookup
 
+# For the census that a query starts if the proposer's list is outdated.
+CENSUS_TIMEOUT_SECONDS = 300
+CENSUS_POLL_SECONDS = 3.0
 ABSENCE_LIST_TITLE = "Voters that missed the proposer's last wave"
 
 

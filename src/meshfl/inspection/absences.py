@@ -6,12 +6,18 @@ At 100 s it has been absent for 75 to 90 s. A root that took over at 50 s knows 
 """
 
 import math
+from collections.abc import Callable
 from itertools import pairwise
 from typing import NamedTuple
 
 from pyroaring import AbstractBitMap, BitMap
 
-from meshfl.inspection.wire.messages import AbsenceBounds, AbsencePage, QueryFailure
+from meshfl.inspection.wire.messages import (
+    MAX_ABSENCE_AGE_SECONDS,
+    AbsenceBounds,
+    AbsencePage,
+    QueryFailure,
+)
 from meshfl.protocol.frames import MAX_PART_BYTES, encode_message
 from meshfl.protocol.index_runs import decode_runs, encode_runs
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
@@ -32,7 +38,8 @@ class _Group(NamedTuple):
 
 
 class AbsenceLog:
-    def __init__(self) -> None:
+    def __init__(self, request_census: Callable[[], None] = lambda: None) -> None:
+        self._request_census = request_census
         # Those without an upper bound come first. Each kind is by ascending `latest_time`.
         self._groups: list[_Group] = []
         self._absent: AbstractBitMap = BitMap()
@@ -78,6 +85,8 @@ class AbsenceLog:
         """Return as many absent voters from `start_index` on as fit into about one datagram."""
         if self._end_time is None:
             return QueryFailure("no_route")
+        if not self._has_quorum and now - self._end_time >= MAX_ABSENCE_AGE_SECONDS:
+            self._request_census()
         skipped_count = self._absent.rank(start_index - 1) if start_index else 0
         device_count = min(len(self._absent) - skipped_count, MAX_PAGE_DEVICE_COUNT)
         while True:

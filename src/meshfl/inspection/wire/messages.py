@@ -20,6 +20,9 @@ MAX_ROUTE_LENGTH = 255
 MAX_TARGET_LENGTH = 8192
 # Holds a page of signed changes, or a model of the default size many times.
 MAX_FORWARDED_BYTES = 1 << 20
+# Without a quorum, the operator may revoke the listed devices while others are being repaired. So
+# an AbsenceQuery then starts a census if the newest wave is this old.
+MAX_ABSENCE_AGE_SECONDS = 60
 
 ForwardedBody = Annotated[bytes, Meta(max_length=MAX_FORWARDED_BYTES)]
 
