@@ -8,7 +8,7 @@ from itertools import product
 from random import Random
 
 from meshfl.admin.recovery import EPOCH_STRIDE, find_largest_component
-from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.protocol.records import NO_EPOCH, Epoch
 from meshfl.simulator.simulation import Simulation
 
@@ -54,6 +54,12 @@ def run_storm_phase(simulation: Simulation) -> bool:
 
     # A device that is enrolled during the cut may have no surviving neighbor.
     simulation.action_listeners.clear()
+    for node in nodes:
+        simulation.apply_action(SnapshotDisk(node, 0))
+    # Any number of old disks is safe, unless they can be a quorum without the statement.
+    running_count = sum(len(hosts[node].specs) for node in nodes)
+    may_be_old = 4 * running_count <= 3 * len(_get_newest_epoch(simulation).roster)
+    old_share = random.choice([0, 0.5, 1]) * may_be_old
     run_briefly()
     if is_false:
         pairs = [*product(lost_nodes, nodes), *product(nodes, lost_nodes)]
@@ -64,7 +70,7 @@ def run_storm_phase(simulation: Simulation) -> bool:
         simulation.apply_action(StopNode(node, "power_loss"))
     run_briefly()
     for node in restarted:
-        simulation.apply_action(StartNode(node))
+        simulation.apply_action(StartNode(node, "old" if random.random() < old_share else "same"))
     run_briefly()
     simulation.declare_destroyed(random.choice(nodes), sorted(destroyed), EPOCH_STRIDE)
     for _ in range(random.randint(0, CRASH_COUNT)):

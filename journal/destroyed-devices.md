@@ -1,0 +1,68 @@
+# Resuming after a storm through one gateway
+
+## Problem
+
+After a blackout every voter is unconfirmed, so a quorum needs over three quarters of the roster. With 30% of the devices destroyed,
+nothing trained. Revoking them did not help, because only an epoch removes a voter. [`recover`](recovery.md) needed every surviving disk.
+
+The smaller quorum must tolerate what the usual one does. With 49% destroyed, it shares one voter with a majority that decided
+before the blackout. If that voter has an old disk, the survivors cannot know whether a later epoch exists.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The survivors are one more Paxos quorum, and recover an accepted record as usual (`recover_versions_with_survivors`) | The search finds two models under one name. X is accepted by one voter, its rival is decided by two, one of those boots an old disk, and the survivors decide X |
+| The operator signs the whole first epoch, and nodes adopt it without votes (on paper) | The operator must download a head, which may be stale by the time that it signs. The first decision after it still needs a rule for half of the former roster |
+| Skip the accepted record, and treat a device that has committed it as forked (on paper) | With intact disks, a proposer that lost power just after a commit would halt on its return, and need a visit |
+| **Skip it, and let the generation supersede whatever descends from its parent** | Chosen |
+
+The statement is a revocation and the directive `StartGeneration`, so the signed changes needed no new type. The survivors are the voters
+that are not revoked, so devices that the operator revoked earlier count as destroyed too. The directive is pending while the head's number
+is below its `first_epoch`, which makes a replay a no-op without any state. Unlike `recover` on the disks, it keeps the `fleet_id`, so no `node.toml` changes.
+
+The lineage lists each generation's gap. A record in such a gap is no conflict if it descends from the gap's lower end. An earlier fork
+stays one, since its versions reuse names of the valid chain. A holder keeps its candidates for the skipped epoch. Unless a survivor returns
+with that epoch, they stay unlisted, and only `export --candidates` reads them.
+
+Empty disks count nothing toward half of the roster, since they prove no intersection.
+
+## Exhaustive search
+
+`python verification/consensus_search.py SCOPE`. Each ballot has its own models and names. None of these has a violation.
+
+| Scope | States | Scope | States |
+|---|---|---|---|
+| `statement` | 30,948 | `false_statement` | FALSE_STATES |
+| `skipped_record` | 756,617 | `storm` | 1,177,429 |
+| `hidden_rival` | 656,191 | `five_in_a_storm` | 488,796 |
+| `intact_survivors` | 698,448 | `two_statements` | 904,386 |
+
+Two further rules are each necessary:
+
+| Without the rule | The search finds |
+|---|---|
+| A record of the survivor quorum is never abandoned (`abandon_generation_start`) | It overwrites a decided record on an acceptor. Its abandonment then frees a usual quorum to decide a second one |
+| An acceptor keeps the generation's record when it learns the skipped one (`forget_generation_start`) | Two first records are decided, one after each head, with intact disks |
+
+## Wrong guesses
+
+- The search first missed the unsafe recovery. It delivered every abandonment, so no undecided record of another ballot could remain. `hidden_rival` loses them, as a crash does.
+- The first invariant was that a generation supersedes at most one epoch. That holds only with intact disks. With an old disk, a false statement and a proposer that lacks it,
+  the former chain can go on until it meets the new one. No name gets two models then. But a device that served the new generation, and then boots an old disk
+  among the former chain, could serve a lower version. That needs two old disks, and was not closed: an acceptor that refuses all former records can block a usual quorum for good.
+- On field links the list of absent devices could be a round interval old, and so name a pole that had been repaired. During a pause, a query now starts a census if the last is a minute old.
+
+## Results
+
+Simulated with `python -m benchmarks.radio.storm_recovery --devices N` on `wisun-150`, with 30% destroyed at random:
+
+STORM_TABLE
+
+One campaign seed in 4 ends with a storm that leaves a bare connected majority. In half of them the listed nodes run on behind a cut. Survivors
+boot old disks, and crash while the statement applies. CAMPAIGN_RESULT
+
+On 10 real `dtls` nodes of one loaded machine, the first list came 31 s after the restart. The generation started 20 s after the statement, although
+its proposer was killed (measured once). A quorum of unconfirmed voters waits 15 s for further ones.
+
+The scope `interleaved_seals`, on the rules before this change, has 2,760,282 states and no violation. It took 333 s of CPU time.
