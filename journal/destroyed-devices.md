@@ -33,7 +33,7 @@ Empty disks count nothing toward half of the roster, since they prove no interse
 
 | Scope | States | Scope | States |
 |---|---|---|---|
-| `statement` | 30,948 | `false_statement` | FALSE_STATES |
+| `statement` | 30,948 | `false_statement` | 1,033,988 |
 | `skipped_record` | 756,617 | `storm` | 1,177,429 |
 | `hidden_rival` | 656,191 | `five_in_a_storm` | 488,796 |
 | `intact_survivors` | 698,448 | `two_statements` | 904,386 |
@@ -55,12 +55,13 @@ Two further rules are each necessary:
 
 ## Results
 
-Simulated with `python -m benchmarks.radio.storm_recovery --devices N` on `wisun-150`, with 30% destroyed at random:
-
-STORM_TABLE
+Simulated with `python -m benchmarks.radio.storm_recovery --seed N` for 2,000 devices on `wisun-150`, with 30% destroyed at random: all survivors
+serve a new version 44 s after the proposer has the statement, at 13 kB per device (seeds 0 to 2). The statement's way to the proposer is not included.
+The first run took 945 s: the statement arrived during a census, and the next one came a round interval later. Such a census is now repeated at once.
 
 One campaign seed in 4 ends with a storm that leaves a bare connected majority. In half of them the listed nodes run on behind a cut. Survivors
-boot old disks, and crash while the statement applies. CAMPAIGN_RESULT
+boot old disks, and crash while the statement applies. Of 400 seeds with a storm, 399 passed; seed 917 fails before its storm, on the size of the training sample.
+Before the old disks were added, 80 seeds passed on radio.
 
 On 10 real `dtls` nodes of one loaded machine, the first list came 31 s after the restart. The generation started 20 s after the statement, although
 its proposer was killed (measured once). A quorum of unconfirmed voters waits 15 s for further ones.

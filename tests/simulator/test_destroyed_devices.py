@@ -344,7 +344,7 @@ def test_the_survivors_histories_suffice_for_the_checker():
     assert verdict.passed, verdict.format_text()
 
 
-def test_a_query_during_the_pause_finds_a_device_that_has_returned_since_the_last_census():
+def test_neither_a_query_nor_a_statement_waits_for_the_next_regular_census():
     fleet = LightFleet(200, 1, round_interval_seconds=3600)
     with start_simulation(fleet, "wisun-150") as simulation:
         simulation.run_for(600)
@@ -361,3 +361,8 @@ def test_a_query_during_the_pause_finds_a_device_that_has_returned_since_the_las
         simulation.run_for(MAX_ABSENCE_AGE_SECONDS / 2)
         bounds, [page] = list_absent_devices(simulation, 0)
         assert list(bounds) == dead and page.result.age_seconds < MAX_ABSENCE_AGE_SECONDS
+        # The statement arrives during the census of a query.
+        simulation.run_for(MAX_ABSENCE_AGE_SECONDS)
+        list_absent_devices(simulation, 0)
+        simulation.declare_destroyed(0, dead, EPOCH_STRIDE)
+        assert collect_entries(simulation, 120, Save)
