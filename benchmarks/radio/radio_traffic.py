@@ -5,6 +5,7 @@ import pickle
 import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
+from types import FunctionType
 
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import PacketExchange
@@ -40,6 +41,8 @@ class TrafficCounter:
     """Create it before the simulation. It covers the time up to the last `record_traffic`."""
 
     def __init__(self, header_bytes):
+        if not isinstance(Host.add_wire_bytes, FunctionType):
+            raise SystemExit("compiled methods cannot be patched; unset MESHFL_COMPILED")
         # Each worker process appends its counts to a file here.
         self._directory = directory = tempfile.TemporaryDirectory()
         sizes, totals, record_traffic = defaultdict(Counter), Counter(), Shard.record_traffic
