@@ -36,6 +36,14 @@ def list_anonymous_ranges(maps: str) -> Iterator[int]:
             yield from range(start, stop - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
 
 
+def list_heap_ranges() -> list[int]:
+    """Return those of this process, or none if the machine has huge pages turned off."""
+    with suppress(OSError):
+        if "[never]" not in _SETTING_PATH.read_text():
+            return list(list_anonymous_ranges(Path("/proc/self/maps").read_text()))
+    return []
+
+
 def collapse_range(start: int) -> bool:
     """Return whether the range is mostly resident, and now a huge page. Its content is kept."""
     address, length = ctypes.c_void_p(start), ctypes.c_size_t(HUGE_PAGE_BYTES)
@@ -47,13 +55,11 @@ def collapse_range(start: int) -> bool:
 
 
 async def collapse_heap(has_started: Callable[[], bool]) -> None:
-    """Begin once `has_started` returns True, unless the machine has huge pages turned off."""
+    """Begin once `has_started` returns True."""
     while not has_started():
         await asyncio.sleep(START_POLL_SECONDS)
     while True:
-        with suppress(OSError):
-            if "[never]" not in _SETTING_PATH.read_text():
-                for start in list_anonymous_ranges(Path("/proc/self/maps").read_text()):
-                    if await asyncio.to_thread(collapse_range, start):
-                        await asyncio.sleep(PAUSE_SECONDS)
+        for start in list_heap_ranges():
+            if await asyncio.to_thread(collapse_range, start):
+                await asyncio.sleep(PAUSE_SECONDS)
         await asyncio.sleep(INTERVAL_SECONDS)

@@ -17,6 +17,7 @@ from msgspec import Struct, msgpack
 from meshfl.admin.placement import Placement
 from meshfl.admin.uplinks import NO_UPLINK
 from meshfl.errors import MeshflError
+from meshfl.node.huge_pages import collapse_range, list_heap_ranges
 from meshfl.protocol.history import Entry
 from meshfl.simulator.events import Envelope
 from meshfl.simulator.outcome import NodeOutcome
@@ -173,6 +174,8 @@ def _run_worker(
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     gc.freeze()
     gc.disable()
+    # A huge page would be a private copy of what the workers share with the controller.
+    inherited_ranges = set(list_heap_ranges())
     # Without these inherited copies, `pipe` reports the end of file when the controller dies.
     for controller_pipe in controller_pipes:
         controller_pipe.close()
@@ -182,6 +185,8 @@ def _run_worker(
         try:
             with closing(Shard(plan, nodes)) as shard:
                 while request.operation != "finish_run":
+                    if request.operation == "collect_garbage":
+                        _compact_heap(inherited_ranges)
                     pipe.send_bytes(msgpack.encode(_serve_request(shard, request, node_workers)))
                     request = _decode_request(pipe.recv_bytes())
                 outcomes = shard.finish_run(request.time)
@@ -192,6 +197,13 @@ def _run_worker(
         pipe.send_bytes(msgpack.encode(response))
 
 
+def _compact_heap(inherited_ranges: set[int]) -> None:
+    """Huge pages save a tenth of a large worker's time; see journal/simulator-speed.md."""
+    gc.collect()
+    for start in set(list_heap_ranges()) - inherited_ranges:
+        collapse_range(start)
+
+
 def _serve_request(shard: Shard, request: Request, node_workers: list[int]) -> Response:
     start_time = monotonic()
     for batch in request.batches:
@@ -199,9 +211,7 @@ def _serve_request(shard: Shard, request: Request, node_workers: list[int]) -> R
             shard.add_event(envelope)
     if request.operation == "run_window":
         shard.run_window(request.time, None)
-    elif request.operation == "collect_garbage":
-        gc.collect()
-    else:
+    elif request.operation == "record_traffic":
         shard.record_traffic(request.time)
     outgoing: dict[int, list[Envelope]] = defaultdict(list)
     for envelope in shard.remote_envelopes:
