@@ -135,6 +135,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The cold start](cold-start.md)
 - [What `meshfl up` adds to the time to model](launcher-overhead.md)
 - [The time of a steady round](round-time.md)
+- [Serving a version before the next round starts](commit-before-collect.md)
 - [The cost of an epoch in Python calls](protocol-calls.md)
 - [The order in which a large host delivers messages](transit-priority.md)
 - [The cost of the live cycle](live-cycle.md)

@@ -84,6 +84,24 @@ Later changes:
 | The root moved twice in 8 rounds inside one node, probably by centering | The center must be on another machine | No move in 101 rounds on 100 machines |
 | The standby of two consecutive epochs both collected, and refused each other's ballot | The role ends with the next commit | |
 
+## The standby lost its role in the search
+
+**Problem.** With 400,000 devices on 32 real nodes, killing the root's node made a round of 8.5 to 15 s. In 4 of 6 runs the new root
+began with a census of 2.8 to 3.6 s, although a standby starts with a collect wave.
+
+**Cause.** The standby searched for a parent like any orphan. A neighbor with a lower level answers at once, even if its own path ends at the dead node,
+so the standby joined another fragment. The fragments then merged one after another. Each merge floods a tree identifier, a border search and a census,
+and a traced node handled all three about three times.
+
+| Change | Result |
+|---|---|
+| A standby whose parent's node is lost becomes a root without a search | No census in 3 of 3 runs of 150,000 devices on 12 nodes |
+| The root of any other fragment waits 10 repair times before its first census | Not measured alone. Censuses had been 40% of the failover's CPU time |
+| A device without a remote neighbor skips the border search's ranking | Not measured alone |
+
+From the kill to the end of the first collect wave took 2.2 to 2.6 s in those runs, against 2.8 and 4.0 s in two earlier runs on 16 nodes (measured on a busy machine).
+Not built: giving the standby a higher term, so that it absorbs fragments before they flood their own identifiers. A standby that is merely cut off would then dissolve a running tree.
+
 ## The flood at epoch 10
 
 The root flooded a new tree once the height had exceeded 1.5 times its first value for 8 epochs. The planned root took that value

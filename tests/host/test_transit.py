@@ -8,6 +8,7 @@ import pytest
 from meshfl.host import transit
 from meshfl.host.message_queue import MessageQueue
 from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
+from meshfl.protocol.round_messages import CommitNotice
 from meshfl.protocol.settings import DeviceSpec
 
 REMOTE = 9
@@ -87,3 +88,10 @@ def test_an_overloaded_host_delivers_deferred_messages_first(host):
     inbox += [(0, 2, "a"), (0, 1, "b"), (0, 2, "c"), (0, 1, "d")]
     assert next(queue.take_messages(0))[2] == "b"
     assert [message for *_, message in queue.take_messages(0, True)] == ["a", "c", "d"]
+
+
+def test_a_commit_notice_overtakes_the_messages_of_other_devices_only():
+    queue, notice = MessageQueue(), CommitNotice(2, bytes(32))
+    queue.inbox.extend([(0, 1, "proposal"), (0, 1, notice), (0, 2, "collect")])
+    delivered = [envelope[1:] for envelope in queue.take_depth_first((), is_priority_only=False)]
+    assert delivered == [(1, "proposal"), (1, notice), (2, "collect")]

@@ -29,9 +29,7 @@ def count_decisions(simulation):
 
 @pytest.mark.parametrize(("kind", "nodes"), [("freeze", [3, 20]), ("cut", range(12))])
 @pytest.mark.parametrize("start_time", [1.5, None])
-def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(
-    kind, nodes, start_time, request
-):
+def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(kind, nodes, start_time):
     options = SimulationOptions(profile=LINK_PROFILES["datacenter"])
     with Simulation(plan_light_fleet(LightFleet(900, 30), options)) as simulation:
         run = SimulatedRun(simulation, is_verbose=False)
@@ -44,11 +42,11 @@ def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(
         result = run.run_fault(schedule.Fault(kind, start_time, 5.0, frozenset(nodes)))
         assert result["after_start"]["cluster_count"] == result["after_end"]["cluster_count"] == 2
         assert result["after_start"]["unsaved_count"] == result["after_end"]["unsaved_count"] == 0
-        assert result["proposers"][1] == result["proposers"][2]
+        before, during, after = result["proposers"]
+        # After a freeze, the standby hands its role to the center, and never to the former root.
+        assert after == during or (kind == "freeze" and after != before)
+        assert result["after_end"]["root_change_count"] <= (after != during)
         assert len(list_roots(simulation)) == 1
-        if kind == "freeze":
-            reason = "the new root is 7 hops from the center, and centering starts at 8"
-            request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
         assert measure_tree(simulation)[1] <= planned_hop_count + 2
         unplanned_count = sum(
             device.waves.position.parent not in host.specs[index].uplinks

@@ -47,7 +47,8 @@ class MessageQueue:
     ) -> Iterator[Envelope]:
         """Yield messages until none is left, including those that are sent meanwhile.
 
-        Those to `priority_targets` go first. With `is_priority_only`, the others stay queued.
+        Those to `priority_targets` go first, then commit notices, which would otherwise wait for
+        the next round. With `is_priority_only`, all but the first kind stay queued.
         """
         inbox, mailboxes, selected = self.inbox, self._mailboxes, self._selected
         priority_queue, notices, stack = self._priority_queue, self._notices, self._stack

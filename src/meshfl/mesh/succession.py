@@ -87,6 +87,8 @@ class Succession:
     def _search_border(self, search: BorderSearch) -> None:
         port, tree = self._port, self._tree
         port.multicast(self._waves.children, search)
+        if not any(map(port.is_remote, tree.links)):
+            return
         candidates = tree.neighbors.list_candidates((self._waves.position.parent,))
         if (neighbor := next(filter(port.is_remote, candidates), None)) is not None:
             tree.send_beacon(neighbor)
