@@ -60,7 +60,7 @@ serve a new version 44 s after the proposer has the statement, at 13 kB per devi
 The first run took 945 s: the statement arrived during a census, and the next one came a round interval later. Such a census is now repeated at once.
 
 One campaign seed in 4 ends with a storm that leaves a bare connected majority. In half of them the listed nodes run on behind a cut. Survivors
-boot old disks, and crash while the statement applies. Of 400 seeds with a storm, 399 passed; seed 917 fails before its storm, on the size of the training sample.
+boot old disks, and crash while the statement applies. Of 400 seeds with a storm, 398 passed. Seeds 917 and 1847 fail `wrong_weight` on version 2, long before their storms.
 Before the old disks were added, 80 seeds passed on radio.
 
 On 10 real `dtls` nodes of one loaded machine, the first list came 31 s after the restart. The generation started 20 s after the statement, although
