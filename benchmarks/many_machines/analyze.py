@@ -2,16 +2,18 @@
 
 The report evaluates the accuracy gate and verifies the histories. Exits 1 if that fails, a node
 failed or has no results, or a cluster saved nothing in the period after a fault's start or end.
+Each region is measured by itself. Times are those of the worst region; counts are sums.
 """
 
 import argparse
 import json
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,16 +22,25 @@ from benchmarks.many_machines.schedule import Fault
 from meshfl.checker.files import read_history
 
 
+class NodeHistory(NamedTuple):
+    region_name: str
+    milestones: list
+    # For each fault, the node's members by cluster at its start.
+    member_counts: list[Counter]
+
+
 def read_archive(fault_times, path):
     entries = list(read_history(path))
     milestones = [entry for entry in entries if isinstance(entry.event, gaps.MILESTONE_TYPES)]
-    return milestones, gaps.count_members(entries, fault_times)
+    region_name = entries[0].event.get_region().name
+    return NodeHistory(region_name, milestones, gaps.count_members(entries, fault_times))
 
 
 def summarize_logs(logs):
     delays = [fault["delay_seconds"] for log in logs for fault in log["faults"]]
     return {
         "failed_node_count": sum(log["exit_code"] != 0 for log in logs),
+        "missing_node_count": logs[0]["node_count"] - len(logs),
         "max_start_delay_seconds": max(log["start_delay_seconds"] for log in logs),
         "max_fault_delay_seconds": max(delays, default=0),
         "link_failures_before_faults": sum(log["link_failure_count"] or 0 for log in logs),
@@ -38,31 +49,67 @@ def summarize_logs(logs):
     }
 
 
+def merge_regions(results):
+    """Merge the regions' dicts: the fewest rounds, the sums of counts, and otherwise maximums."""
+    merged = {}
+    for key in dict.fromkeys(key for result in results for key in result):
+        values = [result[key] for result in results if key in result]
+        if isinstance(values[0], dict):
+            merged[key] = merge_regions(values)
+        elif key == "round_count":
+            merged[key] = min(values)
+        else:
+            merged[key] = sum(values) if key.endswith("_count") else max(values)
+    return merged
+
+
+class RegionRun:
+    def __init__(self, histories, logs):
+        """Both arguments are dicts by node index. `histories` holds only the region's nodes."""
+        self.timeline = gaps.Timeline(e for h in histories.values() for e in h.milestones)
+        self._histories = list(histories.values())
+        self._logs = [logs[node] for node in histories]
+        self._rows = rows = {node: row for row, node in enumerate(histories)}
+        pairs = [(rows[n], rows[peer]) for n in rows for peer in logs[n]["peers"] if peer in rows]
+        self._node_links = np.array(pairs, int).reshape(-1, 2)
+
+    def measure_fault(self, index):
+        entries = [log["faults"][index] for log in self._logs]
+        absent_rows = {row for row, entry in enumerate(entries) if entry["is_absent"]}
+        if entries[0]["period"][0] == "cut" and 2 * len(absent_rows) > len(entries):
+            # Both sides of a cut run, and this region's majority is on the fleet's smaller one.
+            absent_rows = set(range(len(entries))) - absent_rows
+        fault = Fault(*entries[0]["period"], frozenset(absent_rows))
+        member_counts = [history.member_counts[index] for history in self._histories]
+        majority_ids = gaps.list_majority_clusters(member_counts, self._node_links, fault.nodes)
+        result = self.timeline.measure_fault(fault, majority_ids)
+        proposer_row = self._rows[int(result.pop("proposers")[0].removeprefix("node-"))]
+        if not majority_ids:
+            del result["after_start"]
+        return result | {
+            "absent_node_count": len(absent_rows),
+            "absent_proposer_count": int(proposer_row in absent_rows),
+            "paused_region_count": int(not majority_ids),
+        }
+
+
 def print_gaps(archive_paths, logs):
     """Return whether every cluster that could save after a fault did."""
-    faults = [
-        Fault(*rows[0]["period"], frozenset(n for n, row in enumerate(rows) if row["is_absent"]))
-        for rows in zip(*(log["faults"] for log in logs), strict=True)
-    ]
+    first_log = next(iter(logs.values()))
+    fault_times = [fault["period"][1] for fault in first_log["faults"]]
     with ProcessPoolExecutor() as pool:
-        fault_times = [fault.start_time for fault in faults]
-        parts = list(pool.map(partial(read_archive, fault_times), archive_paths.values()))
-    timeline = gaps.Timeline(entry for milestones, _ in parts for entry in milestones)
-    print(json.dumps(timeline.measure_rounds(logs[0]["churn_end_time"])), flush=True)
-    rows = {node: row for row, node in enumerate(archive_paths)}
-    node_links = np.array(
-        [(row, rows[peer]) for row, log in enumerate(logs) for peer in log["peers"] if peer in rows]
-    )
+        histories = pool.map(partial(read_archive, fault_times), archive_paths.values())
+        groups = defaultdict(dict)
+        for node, history in zip(archive_paths, histories, strict=True):
+            groups[history.region_name][node] = history
+    regions = [RegionRun(group, logs) for group in groups.values()]
+    rounds = [region.timeline.measure_rounds(first_log["churn_end_time"]) for region in regions]
+    print(json.dumps({"region_count": len(regions)} | merge_regions(rounds)), flush=True)
     has_recovered = True
-    for index, fault in enumerate(faults):
-        member_counts = [counts[index] for _, counts in parts]
-        majority_ids = gaps.list_majority_clusters(member_counts, node_links, fault.nodes)
-        result = timeline.measure_fault(fault, majority_ids)
-        result["absent_node_count"] = len(fault.nodes)
-        proposer_row = rows[int(result["proposers"][0].removeprefix("node-"))]
-        result["is_proposer_absent"] = proposer_row in fault.nodes
+    for index in range(len(fault_times)):
+        result = merge_regions([region.measure_fault(index) for region in regions])
         print(json.dumps(result), flush=True)
-        for name in ("after_start", "after_end"):
+        for name in result.keys() & {"after_start", "after_end"}:
             has_recovered &= bool(np.isfinite(result[name]["seconds"]))
     return has_recovered
 
@@ -78,13 +125,11 @@ def main():
     paths = dict(sorted((int(path.stem.removeprefix("node-")), path) for path in found))
     if not paths:
         parser.error(f"no file matches {pattern}")
-    logs = [json.loads(path.with_suffix(".json").read_text()) for path in paths.values()]
-    summary = summarize_logs(logs) | {"missing_node_count": logs[0]["node_count"] - len(logs)}
+    logs = {node: json.loads(path.with_suffix(".json").read_text()) for node, path in paths.items()}
+    summary = summarize_logs(list(logs.values()))
+    summary["max_archive_bytes"] = max(path.stat().st_size for path in paths.values())
     print(json.dumps(summary), flush=True)
-    has_regions = bool(next(read_history(next(iter(paths.values())))).event.get_region().name)
-    if has_regions and logs[0]["faults"]:
-        parser.error("the analysis of faults needs one log; run regions with TRIALS of 0")
-    has_recovered = has_regions or print_gaps(paths, logs)
+    has_recovered = print_gaps(paths, logs)
     command = [sys.executable, "-m", "meshfl", "report", run_directory / "fleet", *paths.values()]
     command += ["--time-to-model", "--report", run_directory / "report.json"]
     has_failed = subprocess.run(command).returncode or not has_recovered

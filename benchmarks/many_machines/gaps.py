@@ -26,12 +26,17 @@ def count_members(entries, times):
 
 
 def list_majority_clusters(member_counts, node_links, absent_nodes):
-    """Return the clusters with most of their members in the largest component of present nodes."""
+    """Return the clusters with most of their members in the largest component of present nodes.
+
+    The result is empty unless that component also has most of all members.
+    """
     links = node_links[~np.isin(node_links, list(absent_nodes)).any(axis=1)]
     labels = label_components(len(member_counts), links)
     component = np.flatnonzero(labels == np.bincount(labels).argmax())
     connected = sum((member_counts[node] for node in component), Counter())
     totals = sum(member_counts, Counter())
+    if 2 * connected.total() <= totals.total():
+        return set()
     return {cluster_id for cluster_id, total in totals.items() if 2 * connected[cluster_id] > total}
 
 

@@ -74,8 +74,8 @@ class NodeRun:
         command += ["--data-dir", self._directory / "data"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         self._config = tomllib.loads(self._paths[0].read_text())
-        peers = self._config["peers"].items()
-        self._peers = {int(name.removeprefix("node-")): address for name, address in peers}
+        peers = self._config["peers"] | self._config.get("border_peers", {})
+        self._peers = {int(name.removeprefix("node-")): address for name, address in peers.items()}
         self.log |= {"peers": list(self._peers), "faults": []}
 
     def run_node(self):

@@ -18,7 +18,7 @@ class Fault(NamedTuple):
     kind: str
     start_time: float
     end_time: float
-    # The frozen nodes, apart from the proposer's, or the minority.
+    # The frozen nodes, apart from each region's proposer's, or the minority.
     nodes: frozenset[int]
 
 
@@ -30,7 +30,7 @@ def plan_faults(
     fault_seconds=FAULT_SECONDS,
     recovery_seconds=RECOVERY_SECONDS,
 ):
-    """Alternate freezes and cuts. Node indexes follow the mesh, so a range of them is a region."""
+    """Alternate freezes and cuts. Node indexes follow the mesh, so a range of them is one area."""
     random, nodes = Random(seed), range(node_count)
     minority_count = int(MINORITY_SHARE * node_count)
     faults, start_time = [], first_time
