@@ -21,6 +21,7 @@ _NOMINAL_INTERVALS = np.array(
     + [60 * minutes for minutes in (1, 2, 3, 5, 10, 15, 20, 30)]
     + [3600 * hours for hours in (1, 2, 3, 4, 6, 8, 12, 24)]
 )
+_NOMINAL_MIDPOINTS = (_NOMINAL_INTERVALS[1:] + _NOMINAL_INTERVALS[:-1]) / 2
 # A timestamp may be late by less than this, and by at most this share of the interval.
 _MAX_JITTER_SECONDS = 60
 _MAX_JITTER_SHARE = 0.2
@@ -195,6 +196,8 @@ def _build_error(key: SeriesKey, problem: str) -> InputError:
 
 
 def _sort_distinct(seconds: NDArray[np.int64], tolerance: float) -> NDArray[np.int64]:
+    if (seconds[1:] - seconds[:-1] > tolerance).all():
+        return seconds
     ordered = np.sort(seconds)
     return np.delete(ordered, np.flatnonzero(np.diff(ordered) <= tolerance) + 1)
 
@@ -214,7 +217,7 @@ def _select_interval_runs(distances: NDArray[np.int64]) -> _Runs:
     counts = stops - starts
     is_selected = counts >= np.clip(len(distances) // 4, _MIN_SHORT_INTERVAL_RUN, _MIN_INTERVAL_RUN)
     is_candidate = (counts >= _MIN_SHORT_INTERVAL_RUN) & (intervals >= _MAX_JITTER_SECONDS)
-    is_candidate = is_selected | (is_candidate & np.isin(intervals, _NOMINAL_INTERVALS))
+    is_candidate = is_selected | (is_candidate & (intervals == _find_nearest_nominal(intervals)))
     if is_candidate.any():
         is_selected |= is_candidate & (intervals == intervals[is_candidate].min())
     return _Runs(starts[is_selected], stops[is_selected], intervals[is_selected])
@@ -222,11 +225,17 @@ def _select_interval_runs(distances: NDArray[np.int64]) -> _Runs:
 
 def _remove_jitter(distances: NDArray[np.int64]) -> NDArray[np.int64]:
     """Round each distance to a nominal interval nearby, unless a long run shows it to be exact."""
-    midpoints = (_NOMINAL_INTERVALS[1:] + _NOMINAL_INTERVALS[:-1]) / 2
-    nearest = _NOMINAL_INTERVALS[midpoints.searchsorted(distances)]
     starts, stops, intervals = _find_runs(distances)
-    is_exact = np.isin(distances, intervals[stops - starts >= _MIN_INTERVAL_RUN])
-    return np.where(_is_jitter(distances - nearest, nearest) & ~is_exact, nearest, distances)
+    nearest = _find_nearest_nominal(intervals)
+    is_rounded = _is_jitter(intervals - nearest, nearest) & (intervals != nearest)
+    if not is_rounded.any():
+        return distances
+    is_rounded &= ~np.isin(intervals, intervals[stops - starts >= _MIN_INTERVAL_RUN])
+    return np.where(is_rounded, nearest, intervals).repeat(stops - starts)
+
+
+def _find_nearest_nominal(intervals: NDArray[np.int64]) -> NDArray[np.int64]:
+    return np.asarray(_NOMINAL_INTERVALS[_NOMINAL_MIDPOINTS.searchsorted(intervals)])
 
 
 def _is_jitter(errors: NDArray[np.int64], intervals: NDArray[np.int64] | int) -> NDArray[np.bool_]:

@@ -28,6 +28,8 @@ class Localizer:
     def localize_series(self, series: RawSeries) -> Localized:
         """Return Unix seconds. File order tells the two occurrences of a repeated hour apart."""
         is_local = series.clocks != Clock.UTC
+        if not is_local.any():
+            return Localized(series.seconds.copy(), is_local, is_local.copy())
         offsets = np.zeros((len(is_local), 2), np.int64)
         offsets[is_local] = self._find_offsets(series.seconds[is_local])
         before, after = offsets.T

@@ -21,8 +21,11 @@ def parse_rounding_errors(column: pa.Array) -> NDArray[np.int8]:
     if pa.types.is_timestamp(column.type):
         centiseconds = cast_microseconds(column) // 10_000
     elif compute.match_substring_regex(parse_text(column[:100]), _FRACTION_PATTERN).true_count:
-        [digits] = compute.extract_regex(parse_text(column), _FRACTION_PATTERN).flatten()
-        centiseconds = np.asarray(compute.utf8_rpad(digits.fill_null(""), 2, "0").cast(pa.int64()))
+        # Most times repeat in the rows of each meter.
+        cells = parse_text(column).dictionary_encode()
+        [digits] = compute.extract_regex(cells.dictionary, _FRACTION_PATTERN).flatten()
+        numbers = compute.utf8_rpad(digits.fill_null(""), 2, "0").cast(pa.int64())
+        centiseconds = np.asarray(numbers.take(cells.indices))
     return ((centiseconds + 50) % 100 - 50).astype(np.int8)
 
 
