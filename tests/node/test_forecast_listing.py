@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
-from meshfl.node.assembly import STOPPED_STATUS
+from meshfl.node.device_status import STOPPED_STATUS
 from meshfl.node.http import forecasts
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from tests.learning.support import create_buffer, create_workload, generate_loads

@@ -35,6 +35,7 @@ from meshfl.node.config import (
     read_provisioning_header,
 )
 from meshfl.node.credentials import Credentials
+from meshfl.node.device_status import STOPPED_STATUS, find_node_problems
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
@@ -46,7 +47,7 @@ from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
 from meshfl.node.transport.change_driver import PeerSession, describe_conflict
 from meshfl.node.transport.selection import create_transport
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
+from meshfl.protocol.status import DeviceStatus
 from meshfl.protocol.workload import Workload
 from meshfl.storage.backup import is_being_copied
 from meshfl.storage.data_directory import Stores, scrub_store
@@ -54,7 +55,6 @@ from meshfl.storage.store_writer import StoreWriter
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 CACHE_DIRECTORY = "cache"
-STOPPED_STATUS = DeviceStatus("paused", "the device is stopped", None, None, None, None)
 
 logger = logging.getLogger(__name__)
 
@@ -166,33 +166,24 @@ class Node:
             self.driver.schedule_slice()
 
     def get_status(self, spec: DeviceSpec, *, is_shared: bool = False) -> DeviceStatus:
-        """Return the host's status of a device, with problems of its readings or certificate.
+        return self.list_statuses([spec], is_shared=is_shared)[0]
+
+    def list_statuses(
+        self, specs: Iterable[DeviceSpec], *, is_shared: bool = False
+    ) -> list[DeviceStatus]:
+        """Return the host's status of each device, with problems of its readings or its node.
 
         With `is_shared`, the reason quotes no reading file, so it may cross the mesh.
         """
-        status = self.host.get_status(spec.index, self.transport.describe_link_problem())
-        if status is None:
-            return STOPPED_STATUS
-        forecasting = self.forecasting
-        problems = forecasting.list_problems(spec, is_shared=is_shared) if forecasting else []
-        if duplicate := self.transport.duplicates.get_reason():
-            if self.transport.duplicates.is_refused:
-                return replace(STOPPED_STATUS, reason=duplicate)
-            problems.insert(0, duplicate)
-        if reason := self.transport.suspension and self.transport.suspension.get_reason():
-            status = replace(status, state="paused", reason=reason, stale_reason=reason)
-        certificate = self.credentials.certificate
-        if warning := self.credentials.describe_problem():
-            is_refused = certificate.is_expired or self.credentials.is_retired(certificate)
-            if is_refused and status.state not in CURRENT_STATES:
-                # The host's reason, such as a missing quorum, is only a consequence.
-                status = replace(status, reason=warning, stale_reason=warning)
-            else:
-                problems.append(warning)
-        if problems:
-            reasons = status.reason, *problems
-            return replace(status, reason="; ".join(filter(None, reasons)))
-        return status
+        node_problems = find_node_problems(self.transport, self.credentials)
+        forecasting, statuses = self.forecasting, []
+        for spec in specs:
+            if (status := self.host.get_status(spec.index, node_problems.link_problem)) is None:
+                statuses.append(STOPPED_STATUS)
+                continue
+            problems = forecasting.list_problems(spec, is_shared=is_shared) if forecasting else []
+            statuses.append(node_problems.apply_to_status(status, problems))
+        return statuses
 
     def connect_peer(self, name: str, devices: Container[int]) -> None:
         self.host.connect_peer(name, devices, self.driver.get_time())

@@ -89,7 +89,7 @@ class InspectionHandlers:
         spec = node.host.specs[node.device_indexes[device_id]]
         device = node.host.get_device(spec.index)
         return schema.DeviceDetails(
-            **asdict(views.build_device_info(node, spec)),
+            **asdict(views.build_device_info(spec, node.get_status(spec))),
             release=levels.RELEASE,
             cluster_distances=build_distances(device.build_report()) if device else [],
         )

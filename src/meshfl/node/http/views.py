@@ -16,11 +16,13 @@ from meshfl.groups.catalog import list_group_ids
 from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.node.accuracy_history import describe_accuracy
-from meshfl.node.assembly import STOPPED_STATUS, Node
+from meshfl.node.assembly import Node
+from meshfl.node.device_status import STOPPED_STATUS
 from meshfl.node.storage.export import describe_version
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
 from meshfl.protocol.records import Version, decode_indexes
 from meshfl.protocol.settings import DeviceSpec
+from meshfl.protocol.status import DeviceStatus
 
 # Each page takes a few milliseconds at most.
 DEVICE_PAGE_SIZE = 1000
@@ -37,8 +39,7 @@ def build_serving(version: Version | None) -> schema.Serving | None:
     )
 
 
-def build_device_info(node: Node, spec: DeviceSpec) -> schema.DeviceInfo:
-    status = node.get_status(spec)
+def build_device_info(spec: DeviceSpec, status: DeviceStatus) -> schema.DeviceInfo:
     serving = build_serving(status.serving)
     return schema.DeviceInfo(
         spec.device_id, status.state, status.reason, status.epoch, status.cluster_id, serving
@@ -61,13 +62,13 @@ async def build_summary(
     group_indexes: dict[tuple[Any, ...], int] = {}
     columns = schema.DeviceColumns([], [], [])
     async for specs in iterate_device_pages(node):
-        for spec in specs:
-            status = node.get_status(spec, is_shared=is_shared)
+        for status in node.list_statuses(specs, is_shared=is_shared):
             state = "stopped" if status is STOPPED_STATUS else status.state
             key = state, status.reason, status.epoch, status.cluster_id, status.serving
-            columns.device_ids.append(spec.device_id)
             columns.group_indexes.append(group_indexes.setdefault(key, len(group_indexes)))
-            columns.sent_bytes.append(host.get_sent_bytes(spec.index))
+        if with_devices:
+            columns.device_ids.extend(spec.device_id for spec in specs)
+            columns.sent_bytes.extend(host.get_sent_bytes(spec.index) for spec in specs)
     counts = Counter(columns.group_indexes)
     groups = [
         schema.DeviceGroup(state, reason, epoch, cluster_id, build_serving(serving), counts[index])
