@@ -86,6 +86,7 @@ class FleetIndex:
         self.devices = {name: index for index, name in enumerate(registry.device_ids) if name}
         self.nodes = {r.entry.name: r for r in registry.nodes if r.entry.device_count}
         self.hosts = registry.map_device_hosts()
+        self.region_name = registry.region.name
         self._registry = registry
 
     def find_device(self, device_id: str) -> int:
@@ -418,6 +419,7 @@ def _build_specs(
     for index, device in enumerate(devices, first_index):
         if not neighbors[index]:
             message = f"name at least one mesh neighbor of {device.device_id!r}"
+            message += fleet.region_name and f" in its own region, {fleet.region_name!r}"
             raise FieldError(message, "device_id", device.device_id)
         earlier = tuple(sorted(neighbor for neighbor in neighbors[index] if neighbor < index))
         specs.append(

@@ -1,15 +1,15 @@
 """Finds the node processes and devices of an audited run whose messages are in no capture."""
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import groupby, pairwise
 from pathlib import Path
 
 from meshfl.checker.capture import CAPTURE_SUFFIX
-from meshfl.checker.files import ENTRY_PREFIX, decode_entry, open_history
+from meshfl.checker.files import ENTRY_PREFIX, decode_entry, read_history
 from meshfl.client.results import has_foreign_content, is_results_archive
 from meshfl.client.status import format_names
-from meshfl.protocol.history import Boot
+from meshfl.protocol.history import Boot, Entry
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.regions import Region
 from meshfl.protocol.round_messages import Collect
@@ -144,29 +144,33 @@ def read_distinct_processes(files: Sequence[Path]) -> list[RecordedProcess]:
     return [processes[key] for key in sorted(processes)]
 
 
+def _read_intact_entries(path: Path) -> Iterator[Entry]:
+    if is_results_archive(path):
+        yield from () if has_foreign_content(path) else read_history(path)
+        return
+    with path.open("rb") as file:
+        if file.read(len(ENTRY_PREFIX)) == ENTRY_PREFIX:
+            file.seek(0)
+            yield from filter(None, map(decode_entry, file))
+
+
 def read_processes(path: Path) -> list[RecordedProcess]:
     """Return the processes of a history or result archive, or an empty list for other files."""
-    if is_results_archive(path) and has_foreign_content(path):
-        return []
     processes: list[RecordedProcess] = []
     current_processes: dict[str, RecordedProcess] = {}
-    with open_history(path) as file:
-        if file.read(len(ENTRY_PREFIX)) != ENTRY_PREFIX:
-            return []
-        file.seek(0)
-        for entry in filter(None, map(decode_entry, file)):
-            if isinstance(event := entry.event, Boot):
-                processes.append(
-                    RecordedProcess(
-                        path,
-                        entry.node,
-                        event.capture_file,
-                        entry.time,
-                        entry.time,
-                        event.get_region().names,
-                    )
+    for entry in _read_intact_entries(path):
+        if isinstance(event := entry.event, Boot):
+            processes.append(
+                RecordedProcess(
+                    path,
+                    entry.node,
+                    event.capture_file,
+                    entry.time,
+                    entry.time,
+                    event.get_region().names,
                 )
-                current_processes[entry.node] = processes[-1]
-            elif entry.node in current_processes:
-                current_processes[entry.node].end_time = entry.time
+            )
+            current_processes[entry.node] = processes[-1]
+        elif entry.node in current_processes:
+            current_processes[entry.node].end_time = entry.time
     return processes

@@ -3,15 +3,14 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from fnmatch import fnmatchcase
-from io import BytesIO
 from itertools import zip_longest
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from meshfl.checker.copies import EpochTimeline, select_copy
-from meshfl.client.results import RESULTS_SUFFIX, is_results_archive, read_results
+from meshfl.client.results import RESULTS_SUFFIX, is_results_archive, join_columns, read_results
 from meshfl.errors import InputError
 from meshfl.protocol.history import Boot, Commit, Entry, Persist, Traffic
 
@@ -44,10 +43,6 @@ def find_files(paths: Iterable[Path | str], *patterns: str) -> list[Path]:
     return list(files.values())
 
 
-def open_history(path: Path) -> BinaryIO:
-    return BytesIO(read_results(path).history) if is_results_archive(path) else path.open("rb")
-
-
 def decode_entry(line: bytes) -> Entry | None:
     try:
         return ENTRY_DECODER.decode(line)
@@ -56,9 +51,16 @@ def decode_entry(line: bytes) -> Entry | None:
 
 
 def read_history(path: Path) -> Iterator[Entry]:
-    """Yield the entries of a file. A crash may have torn its last line, or one before a Boot."""
+    """Return the entries of a history file or a result archive."""
+    if is_results_archive(path):
+        return join_columns(read_results(path).history)
+    return _read_lines(path)
+
+
+def _read_lines(path: Path) -> Iterator[Entry]:
+    """A crash may have torn the last line, or one before a Boot."""
     torn_line_number = 0
-    with open_history(path) as file:
+    with path.open("rb") as file:
         for line_number, line in enumerate(file, 1):
             entry = decode_entry(line)
             if entry is None:

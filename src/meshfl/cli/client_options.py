@@ -1,62 +1,75 @@
 """Options and output shared by the commands that query a running fleet."""
 
+import sys
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from functools import wraps
+from inspect import signature
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
-from rich.console import Console
-from rich.table import Column, Table
+from rich.cells import cell_len
 
 from meshfl.admin.discovery import connect_fleet
+from meshfl.cli.shared_options import Command, declare_parameters
 from meshfl.client.fleet import FleetClient
-from meshfl.client.node import read_token
+from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS, read_token
 
-# Rows are not wrapped when the output goes to a file or a pipe.
-UNWRAPPED_WIDTH = 1000
+# A rich table takes about 1 ms per row. A longer one is not folded to the terminal's width.
+MAX_FOLDED_ROW_COUNT = 200
 
-StateOption = Annotated[
-    Path | None,
-    typer.Option(
-        "--state", metavar="DIR", help="State directory: gives the nodes, the token and the CA."
-    ),
-]
-UrlOption = Annotated[
-    list[str] | None, typer.Option("--url", help="API URL of a node to query. Repeatable.")
-]
-TokenOption = Annotated[
-    str | None, typer.Option(envvar="MESHFL_TOKEN", help="Bearer token of the nodes' API.")
-]
-TokenFileOption = Annotated[Path | None, typer.Option(help="File that holds the bearer token.")]
-CaFileOption = Annotated[Path | None, typer.Option(help="CA certificate for https URLs.")]
-TimeoutOption = Annotated[
-    float,
-    typer.Option("--timeout", metavar="SECONDS", min=0.01, max=3600, help="Timeout per node."),
-]
 RegionOption = Annotated[
     str | None, typer.Option("--region", metavar="NAME", help="Only this region. Default: all.")
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
-def create_client(
-    state_directory: Path | None,
-    urls: list[str] | None,
-    token: str | None,
-    token_file: Path | None,
-    ca_file: Path | None,
-    timeout_seconds: float,
-    region: str | None = None,
-) -> FleetClient:
-    return connect_fleet(
-        state_directory,
-        urls=urls or (),
-        token=read_token(token_file) if token_file else token,
-        ca_file=ca_file,
-        timeout_seconds=timeout_seconds,
-        region=region,
+@dataclass(frozen=True)
+class ClientOptions:
+    state_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--state", metavar="DIR", help="State directory: gives the nodes, the token and the CA."
+        ),
+    ] = None
+    urls: Annotated[
+        list[str] | None, typer.Option("--url", help="API URL of a node to query. Repeatable.")
+    ] = None
+    token: Annotated[
+        str | None, typer.Option(envvar="MESHFL_TOKEN", help="Bearer token of the nodes' API.")
+    ] = None
+    token_file: Annotated[Path | None, typer.Option(help="File that holds the bearer token.")] = (
+        None
     )
+    ca_file: Annotated[Path | None, typer.Option(help="CA certificate for https URLs.")] = None
+    timeout_seconds: Annotated[
+        float,
+        typer.Option("--timeout", metavar="SECONDS", min=0.01, max=3600, help="Timeout per node."),
+    ] = DEFAULT_TIMEOUT_SECONDS
+
+    def create_client(self, region: str | None = None) -> FleetClient:
+        return connect_fleet(
+            self.state_directory,
+            urls=self.urls or (),
+            token=read_token(self.token_file) if self.token_file else self.token,
+            ca_file=self.ca_file,
+            timeout_seconds=self.timeout_seconds,
+            region=region,
+        )
+
+
+def add_client_options(command: Command) -> Command:
+    """Give `command` an option for each field of its first parameter, a ClientOptions."""
+    fields = signature(ClientOptions).parameters
+
+    @wraps(command)
+    def run_command(**arguments: Any) -> None:
+        command(ClientOptions(**{name: arguments.pop(name) for name in fields}), **arguments)
+
+    _, *parameters = signature(command).parameters.values()
+    return declare_parameters(run_command, [*parameters, *fields.values()])
 
 
 def print_json(value: object) -> None:
@@ -65,13 +78,28 @@ def print_json(value: object) -> None:
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print a blank line and the table, unless it is empty. None is shown as a dash."""
-    columns = (Column(header, overflow="fold") for header in headers)
-    table = Table(*columns, box=None, pad_edge=False)
+    cells = [["-" if cell is None else str(cell) for cell in row] for row in rows]
+    if not cells:
+        return
+    print()
+    if sys.stdout.isatty() and len(cells) <= MAX_FOLDED_ROW_COUNT:
+        _print_folded_table(headers, cells)
+        return
+    columns = map(_pad_column, zip(headers, *cells, strict=True))
+    print("\n".join("  ".join(row).rstrip() for row in zip(*columns, strict=True)))
+
+
+def _pad_column(cells: Sequence[str]) -> list[str]:
+    widths = [len(cell) if cell.isascii() else cell_len(cell) for cell in cells]
+    max_width = max(widths)
+    return [cell + " " * (max_width - width) for cell, width in zip(cells, widths, strict=True)]
+
+
+def _print_folded_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+    from rich.console import Console
+    from rich.table import Column, Table
+
+    table = Table(*(Column(name, overflow="fold") for name in headers), box=None, pad_edge=False)
     for row in rows:
-        table.add_row(*("-" if cell is None else str(cell) for cell in row))
-    console = Console(markup=False, emoji=False, highlight=False)
-    if not console.is_terminal:
-        console.width = UNWRAPPED_WIDTH
-    if table.row_count:
-        console.print()
-        console.print(table)
+        table.add_row(*row)
+    Console(markup=False, emoji=False, highlight=False).print(table)

@@ -1,20 +1,18 @@
 """`meshfl dashboard`."""
 
 import sys
-from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from meshfl.cli import client_options as options
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.node.config import read_fleet_path, read_node_list
 
 
+@options.add_client_options
 def run_dashboard(
-    state_directory: options.StateOption = None,
-    urls: options.UrlOption = None,
+    client_options: options.ClientOptions,
     fleet_directory: Annotated[
         Path | None,
         typer.Option("--fleet", help="Fleet directory, for positions. Default: that of --state."),
@@ -22,10 +20,6 @@ def run_dashboard(
     port: Annotated[
         int, typer.Option(min=0, max=65535, help="Port on 127.0.0.1; 0 selects a free one.")
     ] = 8750,
-    token: options.TokenOption = None,
-    token_file: options.TokenFileOption = None,
-    ca_file: options.CaFileOption = None,
-    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Serve a live, read-only view of a running fleet."""
     from meshfl.dashboard.devices import DeviceTable
@@ -34,9 +28,7 @@ def run_dashboard(
     from meshfl.dashboard.server import serve_dashboard
     from meshfl.readings.fleet import open_fleet
 
-    create_client = partial(
-        options.create_client, state_directory, urls, token, token_file, ca_file, timeout
-    )
+    state_directory, urls = client_options.state_directory, client_options.urls
     if fleet_directory is None and state_directory and not urls:
         fleet_directory = find_fleet_directory(state_directory)
     if fleet_directory is None:
@@ -45,7 +37,7 @@ def run_dashboard(
     else:
         fleet = open_fleet(fleet_directory)
         devices = DeviceTable(fleet.device_ids, fleet.positions)
-    inventory = Inventory(create_client, state_directory, devices.device_ids)
+    inventory = Inventory(client_options.create_client, state_directory, devices.device_ids)
     serve_dashboard(FleetMonitor(inventory, devices, has_all_nodes=not urls), port)
 
 

@@ -1,7 +1,9 @@
 """`meshfl export`."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import islice
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import quote
@@ -11,7 +13,6 @@ from msgspec.structs import asdict
 
 from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.cli import client_options as options
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionCatalog, VersionSelection
 from meshfl.errors import InputError, MeshflError, StorageError
@@ -19,10 +20,15 @@ from meshfl.node.storage.export import VersionReader, open_snapshot
 from meshfl.storage.files import write_file
 
 MODEL_SUFFIX = ".safetensors"
+# Each model waits for a request and an fsync. Concurrent calls of fsync share journal commits.
+WRITER_THREAD_COUNT = 16
+MAX_PENDING_COUNT = 1024
 GAP_REMEDY = "start or reconnect the other nodes"
 
 
+@options.add_client_options
 def run_export(
+    client_options: options.ClientOptions,
     output_path: Annotated[
         Path | None,
         typer.Option(
@@ -51,17 +57,11 @@ def run_export(
         Path | None,
         typer.Option("--data-dir", help="Read this data directory instead of running nodes."),
     ] = None,
-    state_directory: options.StateOption = None,
-    urls: options.UrlOption = None,
     region: options.RegionOption = None,
-    token: options.TokenOption = None,
-    token_file: options.TokenFileOption = None,
-    ca_file: options.CaFileOption = None,
-    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: options.JsonOption = False,
 ) -> None:
     """List saved versions, or write their models as safetensors files."""
-    if bool(data_directory) == bool(state_directory or urls):
+    if bool(data_directory) == bool(client_options.state_directory or client_options.urls):
         raise InputError("pass either --data-dir DIR, or --state DIR or --url URL")
     if exports_candidates and not data_directory:
         raise InputError("--candidates requires --data-dir DIR")
@@ -82,9 +82,7 @@ def run_export(
                     err=True,
                 )
         else:
-            credentials = token, token_file, ca_file
-            client = options.create_client(state_directory, urls, *credentials, timeout, region)
-            source = VersionCatalog(client, cluster_id)
+            source = VersionCatalog(client_options.create_client(region), cluster_id)
         versions, gaps, warnings = source.find_versions(selection)
         for warning in warnings:
             typer.echo(f"warning: {warning}", err=True)
@@ -147,18 +145,28 @@ def write_models(
     paths: dict[Path, SavedVersion], get_model: Callable[[SavedVersion], bytes], as_json: bool
 ) -> None:
     """Write all models that are intact, and then report the others."""
-    written_paths, errors = {}, []
-    for path, saved in paths.items():
+
+    def write_model(path: Path) -> str | None:
         try:
-            model = get_model(saved)
+            model = get_model(paths[path])
         except StorageError as error:
-            errors.append(f"{describe_versions([saved])}: {error}")
-            continue
-        written_paths[path] = saved
+            return f"{describe_versions([paths[path]])}: {error}"
         path.parent.mkdir(parents=True, exist_ok=True)
         write_file(path, model)
-        if not as_json:
-            print(f"{path}: {saved.cluster_id}, version {saved.version}, round {saved.round}")
+        return None
+
+    written_paths, errors, pending_paths = {}, [], iter(paths)
+    with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+        while batch := list(islice(pending_paths, MAX_PENDING_COUNT)):
+            for path, problem in zip(batch, executor.map(write_model, batch), strict=True):
+                if problem:
+                    errors.append(problem)
+                    continue
+                written_paths[path] = saved = paths[path]
+                if not as_json:
+                    print(
+                        f"{path}: {saved.cluster_id}, version {saved.version}, round {saved.round}"
+                    )
     if as_json:
         options.print_json(
             [asdict(saved) | {"path": str(path)} for path, saved in written_paths.items()]

@@ -7,11 +7,12 @@ import typer
 
 from meshfl.cli import client_options as options
 from meshfl.client.fleet import FleetClient
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.errors import InputError, MeshflError
 
 
+@options.add_client_options
 def run_forecast(
+    client_options: options.ClientOptions,
     device_id: Annotated[str | None, typer.Argument(help="Identifier from devices.csv.")] = None,
     all_devices: Annotated[
         bool, typer.Option("--all", help="Write every device's forecast to --output.")
@@ -20,13 +21,7 @@ def run_forecast(
         Path | None, typer.Option("--output", "-o", metavar="FILE", help="A .csv or .parquet file.")
     ] = None,
     as_json: options.JsonOption = False,
-    state_directory: options.StateOption = None,
-    urls: options.UrlOption = None,
     region: options.RegionOption = None,
-    token: options.TokenOption = None,
-    token_file: options.TokenFileOption = None,
-    ca_file: options.CaFileOption = None,
-    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Print the current load forecast of one device, or write those of all reachable nodes."""
     if (
@@ -35,9 +30,7 @@ def run_forecast(
         or (all_devices and as_json)
     ):
         raise InputError("give either DEVICE_ID [--json], or --all --output FILE")
-    client = options.create_client(
-        state_directory, urls, token, token_file, ca_file, timeout, region
-    )
+    client = client_options.create_client(region)
     if output_path is not None:
         export_forecasts(client, output_path)
         return

@@ -7,36 +7,28 @@ import typer
 
 from meshfl.cli import client_options as options
 from meshfl.client.inspection import ABSENCE_LIST_TITLE, describe_absence
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.errors import InputError, MeshflError
 
 
+@options.add_client_options
 def run_list(
+    client_options: options.ClientOptions,
     is_absent: Annotated[
         bool, typer.Option("--absent", help="The voters that do not answer. Required.")
     ] = False,
-    state_directory: options.StateOption = None,
-    urls: options.UrlOption = None,
     region: options.RegionOption = None,
     as_json: options.JsonOption = False,
-    token: options.TokenOption = None,
-    token_file: options.TokenFileOption = None,
-    ca_file: options.CaFileOption = None,
-    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Name the voters that missed the proposer's last wave, and for how long they are absent."""
     if not is_absent:
         raise InputError("pass --absent; `meshfl status` counts the devices that answer")
-    client = options.create_client(
-        state_directory, urls, token, token_file, ca_file, timeout, region
-    )
+    client = client_options.create_client(region)
     absences = client.list_absent_devices()
     if as_json:
         options.print_json(absences.devices)
     else:
         age = timedelta(seconds=absences.age_seconds)
         print(f"{ABSENCE_LIST_TITLE}, {age} ago: {len(absences.devices):,}")
-        # A rich table takes a minute for 100,000 rows.
         for device in absences.devices:
             name = device.device_id or f"index {device.index}"
             name += f" (region {device.region!r})" if device.region else ""
@@ -58,20 +50,16 @@ def run_list(
         raise MeshflError(f"the result is incomplete: {'; '.join(absences.gaps)}")
 
 
+@options.add_client_options
 def run_show(
+    client_options: options.ClientOptions,
     device_id: Annotated[
         str, typer.Argument(metavar="DEVICE_ID", help="Identifier of the device.")
     ],
-    state_directory: options.StateOption = None,
-    urls: options.UrlOption = None,
     as_json: options.JsonOption = False,
-    token: options.TokenOption = None,
-    token_file: options.TokenFileOption = None,
-    ca_file: options.CaFileOption = None,
-    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Show any device, through the mesh. Exits 2 if it cannot be reached."""
-    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    client = client_options.create_client()
     device = client.get_device(device_id)
     if as_json:
         options.print_json(device)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from functools import wraps
-from inspect import Parameter, Signature, signature
+from inspect import Parameter, signature
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -10,6 +10,7 @@ import typer
 
 from meshfl.admin.settings import parse_assignments
 from meshfl.cli.node_command import CHURN_HELP, REPLAY_HELP
+from meshfl.cli.shared_options import Command, declare_parameters
 
 FleetArgument = Annotated[Path, typer.Argument(metavar="FLEET", help="Fleet directory.")]
 RoundIntervalOption = Annotated[
@@ -111,7 +112,6 @@ ReplayOption = Annotated[
     ),
 ]
 
-Command = Callable[..., None]
 # By the keyword of meshfl.api: the annotation and the default.
 OptionTable = Mapping[str, tuple[Any, Any]]
 
@@ -151,8 +151,6 @@ def add_options(table: OptionTable) -> Callable[[Command], Command]:
             Parameter(name, Parameter.KEYWORD_ONLY, default=default, annotation=annotation)
             for name, (annotation, default) in table.items()
         ]
-        vars(run_command)["__signature__"] = Signature(parameters)
-        run_command.__annotations__ = {item.name: item.annotation for item in parameters}
-        return run_command
+        return declare_parameters(run_command, parameters)
 
     return decorate_command

@@ -6,35 +6,27 @@ from typing import Annotated
 import typer
 
 from meshfl.cli import client_options as options
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.overloads import OverloadList
 from meshfl.client.schema import DEFAULT_MIN_PROBABILITY, Overload
 from meshfl.errors import MeshflError
 
-# A table takes about 1 ms per row.
 MAX_TABLE_ROWS = 200
 
 
+@options.add_client_options
 def run_overloads(
+    client_options: options.ClientOptions,
     min_probability: Annotated[
         float, typer.Option(min=0, max=1, help="List the devices with at least this probability.")
     ] = DEFAULT_MIN_PROBABILITY,
     as_json: options.JsonOption = False,
-    state_directory: options.StateOption = None,
-    urls: options.UrlOption = None,
     region: options.RegionOption = None,
-    token: options.TokenOption = None,
-    token_file: options.TokenFileOption = None,
-    ca_file: options.CaFileOption = None,
-    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """List the devices that will probably exceed their rating within the fleet's horizon.
 
     Exits 2 after the list if some devices could not be asked.
     """
-    client = options.create_client(
-        state_directory, urls, token, token_file, ca_file, timeout, region
-    )
+    client = client_options.create_client(region)
     result = client.list_overloads(min_probability)
     gaps = result.coverage.describe_gaps()
     if not (result.rated_count or gaps):

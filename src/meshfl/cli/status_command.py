@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 
 from meshfl.cli import client_options as options
 from meshfl.client.alarms import list_alarms, list_notices
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.regions import describe_regions
 from meshfl.client.schema import ClusterInfo, FleetHealth, FleetInfo
 from meshfl.client.status import FleetStatus, NodeStatus, RegionStatus, format_names
@@ -15,20 +14,14 @@ MAX_ROW_COUNT = 16
 MAX_CLUSTER_COUNT = 64
 
 
+@options.add_client_options
 def run_status(
-    state_directory: options.StateOption = None,
-    urls: options.UrlOption = None,
+    client_options: options.ClientOptions,
     region: options.RegionOption = None,
     as_json: options.JsonOption = False,
-    token: options.TokenOption = None,
-    token_file: options.TokenFileOption = None,
-    ca_file: options.CaFileOption = None,
-    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Show the clusters and nodes of a running fleet, and what its devices wait for."""
-    client = options.create_client(
-        state_directory, urls, token, token_file, ca_file, timeout, region
-    )
+    client = client_options.create_client(region)
     status = client.get_status()
     if as_json:
         options.print_json(status)

@@ -6,7 +6,7 @@ compresses about twice as well as its lines do (journal/result-archives.md).
 
 import lzma
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate, pairwise
 from pathlib import Path
 
@@ -25,18 +25,11 @@ HASH_PATTERN = re.compile(rb'(?<=")[0-9a-f]{64}(?=")')
 # JSON contains no NUL byte. It stands for the next new hash, or, if a number follows, for the
 # hash that many positions before that one.
 REFERENCE_PATTERN = re.compile(rb"\x00([0-9]*)")
+# Only an event has the field "type", and a string cannot hold an unescaped quote.
+EVENT_SEPARATOR_PATTERN = re.compile(rb',(?=\{"type":)')
+EVENT_DECODER = msgspec.json.Decoder(Event)
 # Replaces the parent_hash and record_hash of a head that extends the last one proposed.
 DERIVED_HASH = "="
-
-
-class NodeResults(Struct, frozen=True):
-    settings: FleetSettings
-    # JSON lines, as in a history file.
-    history: bytes
-    # Safetensors files by hexadecimal hash.
-    models: dict[str, bytes]
-    # The Unix time at which the latest `meshfl up` in the node's state directory ended, if any.
-    run_end_time: float | None = None
 
 
 class HistoryColumns(Struct):
@@ -55,7 +48,9 @@ class ArchiveHeader(Struct):
 class Archive(ArchiveHeader):
     settings: FleetSettings
     history: HistoryColumns
+    # Safetensors files by hexadecimal hash.
     models: dict[str, bytes]
+    # The Unix time at which the latest `meshfl up` in the node's state directory ended, if any.
     run_end_time: float | None = None
 
 
@@ -76,15 +71,17 @@ def extract_hashes(text: bytes) -> tuple[bytes, list[bytes]]:
     return text, [bytes.fromhex(digits.decode()) for digits in indexes]
 
 
-def insert_hashes(text: bytes, hashes: list[bytes]) -> bytes:
+def decode_events(columns: HistoryColumns) -> Iterator[Event]:
+    """Decode one event at a time, since several readers need only the first."""
     used_count = 0
 
     def resolve_reference(match: re.Match[bytes]) -> bytes:
         nonlocal used_count
         used_count += not match[1]
-        return hashes[used_count - int(match[1] or 1)].hex().encode()
+        return columns.hashes[used_count - int(match[1] or 1)].hex().encode()
 
-    return REFERENCE_PATTERN.sub(resolve_reference, text)
+    for text in EVENT_SEPARATOR_PATTERN.split(columns.events[1:-1]) if columns.nodes else ():
+        yield EVENT_DECODER.decode(REFERENCE_PATTERN.sub(resolve_reference, text))
 
 
 def compute_record_hash(head: HeadSummary) -> str:
@@ -109,20 +106,20 @@ def restore_derived_hashes(head: HeadSummary, record_hashes: dict[str, str]) -> 
 
 
 def map_heads(
-    events: list[Event], convert_head: Callable[[HeadSummary, dict[str, str]], HeadSummary]
-) -> list[Event]:
+    events: Iterable[Event], convert_head: Callable[[HeadSummary, dict[str, str]], HeadSummary]
+) -> Iterator[Event]:
     """`convert_head` keeps the record_hash of each cluster's last head in its second argument."""
     record_hashes: dict[str, str] = {}
-    return [
+    return (
         replace(event, heads=tuple(convert_head(head, record_hashes) for head in event.heads))
         if isinstance(event, Propose)
         else event
         for event in events
-    ]
+    )
 
 
 def split_columns(entries: Sequence[Entry]) -> HistoryColumns:
-    events = map_heads([entry.event for entry in entries], omit_derived_hashes)
+    events = list(map_heads((entry.event for entry in entries), omit_derived_hashes))
     return HistoryColumns(
         compute_deltas([round(entry.time * 1000) for entry in entries]),
         [entry.node for entry in entries],
@@ -131,15 +128,12 @@ def split_columns(entries: Sequence[Entry]) -> HistoryColumns:
     )
 
 
-def join_columns(columns: HistoryColumns) -> bytes:
-    events = msgspec.json.decode(insert_hashes(columns.events, columns.hashes), type=list[Event])
-    events = map_heads(events, restore_derived_hashes)
+def join_columns(columns: HistoryColumns) -> Iterator[Entry]:
+    events = map_heads(decode_events(columns), restore_derived_hashes)
     times_ms = accumulate(columns.time_deltas_ms)
     rows = zip(times_ms, columns.nodes, columns.device_deltas, events, strict=True)
-    return msgspec.json.Encoder().encode_lines(
-        Entry(time_ms / 1000, node, list(accumulate(deltas)), event)
-        for time_ms, node, deltas, event in rows
-    )
+    for time_ms, node, deltas, event in rows:
+        yield Entry(time_ms / 1000, node, list(accumulate(deltas)), event)
 
 
 def encode_results(
@@ -173,7 +167,7 @@ def has_foreign_content(path: Path) -> bool:
         return False
 
 
-def read_results(path: Path) -> NodeResults:
+def read_results(path: Path) -> Archive:
     try:
         encoded = lzma.decompress(path.read_bytes())
         format_version = msgspec.msgpack.decode(encoded, type=ArchiveHeader).format_version
@@ -182,11 +176,9 @@ def read_results(path: Path) -> NodeResults:
                 f"{path} has format version {format_version}, expected {RESULTS_FORMAT_VERSION}; "
                 "read it with the meshfl release that wrote it"
             )
-        archive = msgspec.msgpack.decode(encoded, type=Archive)
+        return msgspec.msgpack.decode(encoded, type=Archive)
     except (lzma.LZMAError, msgspec.DecodeError) as error:
         raise InputError(
             f"{path} is not a complete result archive ({error}); "
             "write it again with `meshfl collect`"
         ) from error
-    history = join_columns(archive.history)
-    return NodeResults(archive.settings, history, archive.models, archive.run_end_time)

@@ -4,6 +4,7 @@ If the queried nodes are not the whole fleet, one of them also asks the witnesse
 A cluster's rounds are consecutive up to its head, so a version that nobody reported leaves a gap.
 """
 
+import threading
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from copy import copy
@@ -24,6 +25,8 @@ from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 NEWEST_PAGE_SIZE = 4
 # Nodes that search the mesh in turn. Each search can take QUERY_TIMEOUT_SECONDS.
 MAX_GATEWAY_COUNT = 3
+# Models that one catalog fetches over the mesh at a time: half of a node's limit.
+MAX_MESH_FETCH_COUNT = 2
 
 
 class VersionSelection(NamedTuple):
@@ -140,6 +143,7 @@ class VersionCatalog:
         return joined
 
     def get_model(self, saved: SavedVersion) -> bytes:
+        """Thread-safe."""
         name = find_cluster_region(saved.cluster_id, self._catalogs)
         return self._catalogs[name or ""].get_model(saved)
 
@@ -154,6 +158,7 @@ class RegionCatalog:
         self._fleet = self._list_responding_nodes()[0].get_fleet()
         # By model hash, a node that listed it.
         self._holders: dict[str, NodeClient] = {}
+        self._mesh_fetch_slots = threading.Semaphore(MAX_MESH_FETCH_COUNT)
 
     def find_versions(self, selection: VersionSelection) -> VersionListing:
         found, warnings = self._query_nodes(selection), []
@@ -203,7 +208,8 @@ class RegionCatalog:
         if holder := self._holders.get(saved.model_hash):
             with suppress(NodeError):
                 return holder.get_model(saved.model_hash)
-        return self._create_gateway().get_fleet_model(saved)
+        with self._mesh_fetch_slots:
+            return self._create_gateway().get_fleet_model(saved)
 
     def _is_past_version(self, saved: SavedVersion) -> bool:
         """Return whether `saved` is no longer a head, and so is listed even without witnesses."""

@@ -1,6 +1,7 @@
 """What the observer of one region and that of several regions record alike."""
 
 from abc import ABC, abstractmethod
+from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -56,6 +57,10 @@ class ObservedRun(ABC):
         self.saves: dict[str, list[tuple[float, history.Save]]] = (
             fleet_run.saves if fleet_run else {}
         )
+        # For each element of `saves`, the highest round of its cluster so far.
+        self._max_saved_rounds: dict[str, list[int]] = (
+            fleet_run._max_saved_rounds if fleet_run else {}
+        )
         self.waves: list[tuple[float, history.WaveEnd]] = fleet_run.waves if fleet_run else []
         # Changes of the proposer, and faults that a driver reports: (seconds, text).
         self.annotations: list[tuple[float, str]] = fleet_run.annotations if fleet_run else []
@@ -80,13 +85,17 @@ class ObservedRun(ABC):
         current_ids = {head.cluster_id for head in self.heads}
         saved_seconds = []
         for cluster_id, round_number in completed.cluster_rounds.items():
-            saves = self.saves.get(cluster_id, ())
-            seconds = next((at for at, save in saves if save.round >= round_number), None)
-            if seconds is not None:
-                saved_seconds.append(seconds)
+            max_rounds = self._max_saved_rounds.get(cluster_id, [])
+            if (index := bisect_left(max_rounds, round_number)) < len(max_rounds):
+                saved_seconds.append(self.saves[cluster_id][index][0])
             elif cluster_id in current_ids or not current_ids:
                 return None
         return max(saved_seconds, default=completed.elapsed_seconds)
+
+    def _record_save(self, save: history.Save, seconds: float) -> None:
+        self.saves.setdefault(save.cluster_id, []).append((seconds, save))
+        max_rounds = self._max_saved_rounds.setdefault(save.cluster_id, [])
+        max_rounds.append(max([save.round, *max_rounds[-1:]]))
 
     def _advance_clock(self, time: float) -> float:
         if self.start_time is None:

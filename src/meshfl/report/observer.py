@@ -216,7 +216,7 @@ class RunObserver(ObservedRun):
             case history.Decide():
                 self._record_decision(entry, event, seconds)
             case history.Save():
-                self.saves.setdefault(event.cluster_id, []).append((seconds, event))
+                self._record_save(event, seconds)
             case history.Provision():
                 self.provision_devices(entry.node, entry.devices, event.device_ids)
             case history.VisibleRange():

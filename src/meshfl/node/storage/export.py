@@ -2,6 +2,7 @@
 
 import logging
 import tempfile
+import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -54,6 +55,7 @@ class VersionReader:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._candidates = list_candidates(store)
+        self._read_lock = threading.Lock()
 
     def find_versions(self, selection: VersionSelection) -> VersionListing:
         """One disk need not hold a whole chain, so its gaps are only warnings."""
@@ -79,11 +81,12 @@ class VersionReader:
         ]
 
     def get_model(self, saved: SavedVersion) -> bytes:
+        """Thread-safe."""
         model_hash = saved.model_hash
         models = (c.model for c in self._candidates if c.version.model_hash.hex() == model_hash)
-        model = next(filter(None, models), None) or read_model(
-            self._store, bytes.fromhex(model_hash)
-        )
+        if (model := next(filter(None, models), None)) is None:
+            with self._read_lock:
+                model = read_model(self._store, bytes.fromhex(model_hash))
         if model is None or compute_hash(model).hex() != model_hash:
             raise StorageError(
                 f"model {model_hash} is missing or damaged here; "
