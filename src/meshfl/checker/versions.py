@@ -1,5 +1,6 @@
 """Rules on model versions: a single chain per cluster, and three witnesses per saved version."""
 
+import math
 from collections import defaultdict
 from itertools import chain
 
@@ -96,24 +97,35 @@ def is_extension(old: HeadSummary, old_record: Propose, new: HeadSummary, record
     return is_linked and round_count > 0 and is_in_range
 
 
+def find_last_epochs(evidence: Evidence, log: EpochLog) -> dict[tuple[str | None, int], int]:
+    """Return, by cluster and witness, the newest epoch that it committed as a voting member."""
+    witness_ids = {device_id for save in evidence.saves.devices for device_id in save.witnesses}
+    witnesses = BitMap(
+        index for key in witness_ids for index in evidence.device_indexes.get(key, ())
+    )
+    unseen: dict[str | None, BitMap] = defaultdict(witnesses.copy)
+    last_epochs = {}
+    for commit in sorted(evidence.commits.devices, key=lambda commit: -commit.epoch):
+        members = evidence.commits.devices[commit] & unseen[commit.cluster_id]
+        if members and (record := log.records.get(commit.epoch)):
+            members -= list_learners(record)
+        unseen[commit.cluster_id] -= members
+        last_epochs |= {(commit.cluster_id, device): commit.epoch for device in members}
+    return last_epochs
+
+
 def check_witnesses(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
     """Recount each saved version's witnesses from their own Persist and Commit events."""
-    memberships: dict[str | None, list[tuple[int, BitMap]]] = defaultdict(list)
-    for commit, devices in evidence.commits.devices.items():
-        record = log.records.get(commit.epoch)
-        members = devices - list_learners(record) if record else devices
-        memberships[commit.cluster_id].append((commit.epoch, members))
+    last_epochs = find_last_epochs(evidence, log)
     for save in evidence.saves.devices:
         indexes = [evidence.device_indexes.get(device_id, ()) for device_id in set(save.witnesses)]
         named = BitMap(chain.from_iterable(indexes))
         # Witnesses store the candidate under the epoch that precedes the version.
+        parent_number = log.get_parent_number(save.version)
         proven = BitMap(
             device
             for device in named & evidence.model_holders[save.model_hash]
-            if any(
-                epoch >= log.get_parent_number(save.version) and device in members
-                for epoch, members in reversed(memberships[save.cluster_id])
-            )
+            if last_epochs.get((save.cluster_id, device), -math.inf) >= parent_number
         )
         proven_count = count_witnesses(indexes, proven)
         if proven_count >= REQUIRED_WITNESS_COUNT:

@@ -21,6 +21,8 @@ UNASSIGNED_COLOR = "#c4c9d1"
 EVENT_LABEL_FRACTION = 0.06
 # Markers of the default size touch when a row has this many.
 MAX_FULL_SIZE_MARKER_COUNT = 60
+# In SVG, a marker takes 200 bytes. A longer row is embedded as an image.
+MAX_VECTOR_MARKER_COUNT = 200
 
 _TEXT_COLOR = "#1c2430"
 _LABEL_COLOR = "#667085"
@@ -93,7 +95,8 @@ def draw_timeline(observer: Observer, colors: Mapping[str, str]) -> str:
         fills = [color if version.version in saved else "white" for version in versions]
         axes.plot(seconds, rows, color=color, linewidth=1, alpha=0.5)
         size = max(30 * min(MAX_FULL_SIZE_MARKER_COUNT / max(len(rows), 1), 1) ** 2, 4)
-        axes.scatter(seconds, rows, s=size, facecolors=fills, edgecolors=color, zorder=3)
+        markers = axes.scatter(seconds, rows, s=size, facecolors=fills, edgecolors=color, zorder=3)
+        markers.set_rasterized(len(rows) > MAX_VECTOR_MARKER_COUNT)
         for version in versions[:1]:
             _label_version(axes, version.version, (seconds[0], row), -7)
         for version in versions[1:][-1:]:
