@@ -104,7 +104,7 @@ def find_last_epochs(evidence: Evidence, log: EpochLog) -> dict[tuple[str | None
         index for key in witness_ids for index in evidence.device_indexes.get(key, ())
     )
     unseen: dict[str | None, BitMap] = defaultdict(witnesses.copy)
-    last_epochs = {}
+    last_epochs: dict[tuple[str | None, int], int] = {}
     for commit in sorted(evidence.commits.devices, key=lambda commit: -commit.epoch):
         members = evidence.commits.devices[commit] & unseen[commit.cluster_id]
         if members and (record := log.records.get(commit.epoch)):
