@@ -1,17 +1,23 @@
-"""Count the protocol's Python calls and its CPU time per device and epoch, on one host.
+"""Count the protocol's Python calls, or its CPU time, per device and epoch, on one host.
 
-    python benchmarks/runtime/protocol_calls.py [--devices 10000] [--functions 30]
+    python benchmarks/runtime/protocol_calls.py [--devices 12500] [--functions 30] [--time-only]
 
 The model is a checksum, so the kernels cost almost nothing. Calls in the simulator are not counted.
+To compare CPU times, run both commits at once on one core (`taskset`) with --time-only.
 """
 
 import argparse
+import gc
 import sys
 import time
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
+from msgspec import structs
+
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
 
 WARM_UP_EPOCH_COUNT = 5
@@ -62,24 +68,38 @@ def print_calls(label, calls, divisor, function_count):
         print(f"{count / divisor:8.2f}  {package}: {name}")
 
 
+def print_time(label, run, divisor):
+    start_time = time.process_time()
+    run()
+    print(f"{label}: {1e6 * (time.process_time() - start_time) / divisor:.1f} CPU microseconds")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--devices", type=int, default=10_000)
+    parser.add_argument("--devices", type=int, default=12_500)
+    parser.add_argument("--sample-size", type=int, default=70, help="trainers per cluster")
+    parser.add_argument("--churn", type=float, default=0.05, help="fraction per hour")
     parser.add_argument("--functions", type=int, default=0, help="list the most frequent ones")
+    parser.add_argument("--time-only", action="store_true", help="count no calls")
     arguments = parser.parse_args()
     fleet = LightFleet(arguments.devices, 1, group_count=7, round_interval_seconds=0)
-    device_epoch_count = arguments.devices * EPOCH_COUNT
-    with Simulation(plan_light_fleet(fleet), keep_history=False) as simulation:
-        simulation.run_for(1e-6)
-        calls = count_calls(simulation, 2)
-        print_calls("Per device up to round 1", calls, arguments.devices, arguments.functions)
+    plan = plan_light_fleet(fleet, SimulationOptions(churn_per_hour=arguments.churn))
+    settings = structs.replace(plan.settings, training_sample_size=arguments.sample_size)
+    plan = replace(plan, settings=settings)
+
+    def measure_epochs(label, epoch_count, divisor):
+        if arguments.time_only:
+            print_time(label, lambda: run_epochs(simulation, epoch_count), divisor)
+        else:
+            print_calls(label, count_calls(simulation, epoch_count), divisor, arguments.functions)
+
+    # As on a large node, whose heap is frozen.
+    gc.disable()
+    with Simulation(plan, keep_history=False) as simulation:
+        print_time("Per device to start", lambda: simulation.run_for(1e-6), arguments.devices)
+        measure_epochs("Per device up to round 1", 2, arguments.devices)
         run_epochs(simulation, WARM_UP_EPOCH_COUNT)
-        calls = count_calls(simulation, EPOCH_COUNT)
-        print_calls("Per device and later epoch", calls, device_epoch_count, arguments.functions)
-        start_time = time.process_time()
-        run_epochs(simulation, EPOCH_COUNT)
-        cpu_seconds = time.process_time() - start_time
-    print(f"{1e6 * cpu_seconds / device_epoch_count:.1f} CPU microseconds per device and epoch")
+        measure_epochs("Per device and later epoch", EPOCH_COUNT, arguments.devices * EPOCH_COUNT)
 
 
 if __name__ == "__main__":

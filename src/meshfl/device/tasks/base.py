@@ -40,7 +40,7 @@ RequestT = TypeVar("RequestT", bound=Request)
 
 
 class WaveTask(Struct, Generic[RequestT], eq=False):
-    """Implements mesh.waves.WaveContent.
+    """Implements mesh.wave_interfaces.WaveContent.
 
     Every device creates one per wave. As a Struct, it is created without a Python call, and its
     defaults are slots. A plain class with the same defaults makes an epoch 6% slower.
