@@ -28,7 +28,7 @@ RECIPE_TABLE_NAME = "recipe.npy"
 FIRST_STEP = 1_743_984_000 // DEFAULT_STEP_SECONDS
 TIME_ZONE = "UTC"
 MAX_DAYS = 3660
-# Readings per expansion. With half as many, the overhead of NumPy calls adds 8%.
+# Readings per expansion. With half as many, the overhead of NumPy calls adds up to 8%.
 _CHUNK_READINGS = 80 * 28 * DAY_STEPS
 _DEVICE_ID_PATTERN = re.compile(r"d([0-9]{7})")
 
