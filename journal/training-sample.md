@@ -100,3 +100,27 @@ network, every sampled member sends an update, but only a few add a gradient.
 
 If neither the proposer nor a member has the head's model, the cluster skips an epoch, in which the proposer fetches it from a
 holder or replica. If no connected node has it, the chain continues from the newest earlier model that one has.
+
+## A sample of 256
+
+The default was 2,048. With 400,000 devices on 32 nodes, the busiest node then has 1,061 trainers, and with 256 it has 139 (computed from the placement).
+They take it 0.22 to 0.33 s and 0.03 to 0.06 s in a round that does not train the adapter (measured). Scoring two models on 12 validators takes 7 ms.
+A region of 12,500 devices gains more, since most of its members used to train.
+
+Served error with `sample_accuracy.py --sample-size 256`, after 40 rounds unless stated:
+
+| Model | Cluster | Against | By seed | Mean |
+|---|---|---|---|---|
+| `linear` | 8,192 generated | 2,048 | -0.07 to +0.04% (6 seeds) | +0.01%; its 2% subgroup -0.03% |
+| `analog`, 1 round | The same | 2,048 | -0.04 to 0.00% (4) | -0.03%; subgroup -0.22% |
+| `analog` | The same | 2,048 | -0.76 to +0.62% (6) | -0.12%; subgroup +0.26% |
+| `mlp` | 4,096 generated | 2,048 | -0.01, +0.04% | +0.02% |
+| `linear` | 2,000 periods of real households and buildings, as one cluster | All | -0.03 to +0.14% (4) | +0.05% |
+| `analog` | The same | All | -0.06 to +0.51% (4) | +0.18% |
+| `linear`, 20 rounds | 537 real households | All | -0.09 to -0.01% (4) | -0.06% |
+
+**Adopted.** Every mean is within 0.3%. With `analog`, one seed of each row of 40 rounds exceeds it, and others fall up to 0.8% below. That model's adapter takes 10 to 20 random
+contributors with either size, and the two runs of a seed draw different ones. The rows of `linear` isolate the sample itself.
+
+A cluster whose sample is just under 256 trains on whole windows, at 320 instead of 230 µs each. Rounding the stride down would avoid
+that, but adds as much work in further trainers (computed for one region).
