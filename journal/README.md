@@ -138,6 +138,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The time of a steady round](round-time.md)
 - [Serving a version before the next round starts](commit-before-collect.md)
 - [The cost of an epoch in Python calls](protocol-calls.md)
+- [The CPU time and memory of a device](device-cpu.md)
 - [The order in which a large host delivers messages](transit-priority.md)
 - [The cost of the live cycle](live-cycle.md)
 - [Runs on many machines](many-machines.md)
