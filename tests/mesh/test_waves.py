@@ -5,6 +5,7 @@ import pytest
 from meshfl.device.device import Device
 from meshfl.faults.actions import SetDeviceRunning
 from meshfl.protocol.history import Train, WaveEnd
+from meshfl.rounds.sampling import is_sampled
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
@@ -14,22 +15,25 @@ from tests.mesh.support import list_sent_bytes, run_to_round
 DEVICE_COUNT = 600
 
 
-def start_simulation(seed, round_interval_seconds=0):
-    fleet = LightFleet(DEVICE_COUNT, 4, 1, round_interval_seconds=round_interval_seconds)
+def start_simulation(seed, round_interval_seconds=0, **fields):
+    fleet = LightFleet(DEVICE_COUNT, 4, 1, round_interval_seconds=round_interval_seconds, **fields)
     options = SimulationOptions(seed=seed, profile=LINK_PROFILES["wisun-150"])
     return Simulation(plan_light_fleet(fleet, options))
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_gossip_and_the_tree_count_every_update_exactly_once(seed):
-    with start_simulation(seed) as simulation:
+@pytest.mark.parametrize(("sample_size", "stride"), [(0, 1), (DEVICE_COUNT // 2, 2)])
+def test_gossip_and_the_tree_count_every_update_exactly_once(seed, sample_size, stride):
+    with start_simulation(seed, training_sample_size=sample_size) as simulation:
         before, after = run_to_round(simulation, 2), run_to_round(simulation, 3)
         workload = simulation.plan.load_node_data({0: "d0"})
     assert len(after) == DEVICE_COUNT
     for cluster_id in {status.cluster_id for status in after.values()}:
         members = [index for index, status in after.items() if status.cluster_id == cluster_id]
         (base,) = {before[index].served_model for index in members}
-        total = workload.aggregation.merge_updates(workload.compute_updates(members, base, 3))
+        (version,) = {after[index].serving.version for index in members}
+        sample = [index for index in members if is_sampled(index, version - 1, stride)]
+        total = workload.aggregation.merge_updates(workload.compute_updates(sample, base, 3))
         expected = workload.aggregation.build_candidate(base, total)
         assert {after[index].served_model for index in members} == {expected}
 

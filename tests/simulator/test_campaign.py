@@ -1,3 +1,4 @@
+from dataclasses import replace
 from pathlib import Path
 from unittest.mock import patch
 
@@ -99,6 +100,29 @@ def test_an_update_that_counts_twice_is_found(monkeypatch):
 
     monkeypatch.setattr(ContributorAggregation, "merge_updates", repeat_first_update)
     assert [rule for rule, _ in run_seed(1).failures] == ["wrong_weight"]
+
+
+def run_sampled_case(seed):
+    case = draw_case(seed, min_device_count=120)
+    fleet = replace(case.fleet, group_count=1, training_sample_size=40)
+    return run_case(replace(case, fleet=fleet).build_simulation())
+
+
+def test_sampled_clusters_pass_under_faults():
+    assert run_sampled_case(1).failures == []
+
+
+def test_an_update_from_outside_the_sample_is_found(monkeypatch):
+    monkeypatch.setattr("meshfl.device.tasks.collect.is_sampled", lambda *_: True)
+    assert "not sampled" in dict(run_sampled_case(1).failures)["wrong_weight"]
+
+
+def test_a_minority_of_the_sample_is_found(monkeypatch):
+    def keep_three_updates(_, updates):
+        return b"".join(updates)[:12]
+
+    monkeypatch.setattr(ContributorAggregation, "merge_updates", keep_three_updates)
+    assert "training stride of 3" in dict(run_sampled_case(1).failures)["wrong_weight"]
 
 
 def test_unmarked_backups_of_an_earlier_roster_are_found(monkeypatch):

@@ -4,6 +4,7 @@ An update is the list of the devices that it holds, with repetitions. A model en
 """
 
 import hashlib
+import math
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -11,10 +12,13 @@ import numpy as np
 
 from meshfl.protocol.history import Decide, Propose, Save
 from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.rounds.sampling import compute_training_stride, is_sampled
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
 from meshfl.simulator.simulation import Simulation
 
 _DIGEST_BYTES = hashlib.sha256().digest_size
+# Half of the members have fewer sampled ones in 1 of 30,000 draws.
+_MAX_SAMPLE_DEVIATIONS = 4
 
 
 class ContributorAggregation(LightAggregation):
@@ -49,7 +53,8 @@ class ContributorWorkload(LightWorkload):
 
 
 def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
-    """Describe each saved version that counts a device twice or lacks a majority of updates."""
+    """Describe each saved version that has a repeated or unsampled update, or lacks a majority."""
+    sample_size = simulation.plan.settings.training_sample_size
     events = [entry.event for entry in simulation.entries]
     records = {event.epoch_hash: event for event in events if isinstance(event, Propose)}
     # A later version may repeat a model, so each is judged by the first epoch that committed it.
@@ -68,10 +73,29 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
         weights = Counter(np.frombuffer(model, np.uint32, offset=_DIGEST_BYTES).tolist())
         [(device, weight)] = weights.most_common(1)
         record = first_records[save.cluster_id, save.model_hash]
-        heads = record.heads + records[record.parent_hash].heads
-        member_count = max(h.member_count for h in heads if h.cluster_id == save.cluster_id)
+        parent = records[record.parent_hash]
+        parent_count, new_count = (
+            sum(head.member_count for head in heads if head.cluster_id == save.cluster_id)
+            for heads in (parent.heads, record.heads)
+        )
+        member_count = max(parent_count, new_count)
+        stride = compute_training_stride(parent_count, None, sample_size)
+        unsampled = [index for index in weights if not is_sampled(index, parent.epoch, stride)]
         name = f"{save.cluster_id} version {save.version}"
         if weight > 1:
             yield f"{name} holds the update of device index {device} {weight} times"
-        elif len(weights) < WITNESS_COUNT or 2 * len(weights) <= member_count:
-            yield f"{name} holds the updates of {len(weights)} of {member_count} members"
+        elif unsampled:
+            yield f"{name} holds the update of device index {unsampled[0]}, which is not sampled"
+        elif len(weights) < WITNESS_COUNT or len(weights) <= _bound_half_sample(
+            member_count, stride
+        ):
+            yield (
+                f"{name} holds the updates of {len(weights)} of {member_count} members, "
+                f"at a training stride of {stride}"
+            )
+
+
+def _bound_half_sample(member_count: int, stride: int) -> float:
+    """Return a lower bound on the sampled ones among half of the members; exact at `stride` 1."""
+    mean = member_count / 2 / stride
+    return mean - _MAX_SAMPLE_DEVIATIONS * math.sqrt(mean * (1 - 1 / stride))

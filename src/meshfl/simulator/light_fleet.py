@@ -62,6 +62,7 @@ class LightFleet:
     region_size: int | None = None
     # The territory has the square of this many weather zones, named "0", "1" and so on.
     zones_per_axis: int = 0
+    training_sample_size: int = FleetSettings(fleet_id="").training_sample_size
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,7 @@ def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None
         fleet_id="light",
         round_interval_seconds=fleet.round_interval_seconds,
         aggregation_mode=fleet.aggregation_mode,
+        training_sample_size=fleet.training_sample_size,
     )
 
     def create_factory(region: Region) -> NodeDataFactory:
