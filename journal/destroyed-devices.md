@@ -61,7 +61,7 @@ The first run took 945 s: the statement arrived during a census, and the next on
 
 One campaign seed in 4 ends with a storm that leaves a bare connected majority. In half of them the listed nodes run on behind a cut. Survivors
 boot old disks, and crash while the statement applies. Of 400 seeds with a storm, 398 passed. Seeds 917 and 1847 fail `wrong_weight` on version 2, long before their storms.
-Before the old disks were added, 80 seeds passed on radio.
+On radio, 80 seeds passed before the old disks were added, and 60 further ones after.
 
 On 10 real `dtls` nodes of one loaded machine, the first list came 31 s after the restart. The generation started 20 s after the statement, although
 its proposer was killed (measured once). A quorum of unconfirmed voters waits 15 s for further ones.
