@@ -119,8 +119,9 @@ class RegionMetrics:
         self._save_times = defaultdict(dict)
         self._minority_times = defaultdict(list)
         self._cluster_spans, self._proposals, self._clusters = {}, {}, set()
-        # By root, the start of its newest collect wave; and the same by the version that it saved.
-        self._collect_times, self._round_start_times = {}, {}
+        # The start of the first collect wave of a majority since the last decision, and the same by
+        # the epoch that it led to.
+        self._collect_time, self._round_start_times = None, {}
         # By version, pairs of a time and the number of devices that began to serve it then.
         self._serve_counts = defaultdict(list)
         self._checked_versions = set()
@@ -155,20 +156,23 @@ class RegionMetrics:
                 self._served_clusters[sites] = numbers[event.cluster_id]
                 self._served_versions[sites] = event.version
                 np.minimum.at(self._first_serve_times, sites, entry.time)
-                self._serve_counts[event.version].append((entry.time, len(sites)))
+                start_time = self._round_start_times.get(event.version, math.inf)
+                if count := np.count_nonzero(self._connect_times[sites] <= start_time):
+                    self._serve_counts[event.version].append((entry.time, count))
             case history.Commit() if event.cluster_id:
                 self._member_clusters[self._get_sites(entry.devices)] = numbers[event.cluster_id]
             case history.Save():
                 for cluster in (numbers[event.cluster_id], NO_CLUSTER):
                     self._save_times[cluster].setdefault(event.version, entry.time)
-                if start_time := self._collect_times.get(entry.devices[0]):
-                    self._round_start_times.setdefault(event.version, start_time)
-            case history.WaveEnd(kind="collect"):
-                self._collect_times[entry.devices[0]] = entry.time - event.duration_seconds
+            case history.WaveEnd(kind="collect") if 2 * event.reply_count > len(self._is_running):
+                self._collect_time = self._collect_time or entry.time - event.duration_seconds
             case history.Propose():
                 self._proposals[event.epoch_hash] = {numbers[h.cluster_id] for h in event.heads}
             case history.Decide():
                 self._set_clusters(self._proposals[event.epoch_hash], entry.time)
+                if self._collect_time and event.epoch not in self._round_start_times:
+                    self._round_start_times[event.epoch] = self._collect_time
+                    self._collect_time = None
             case history.Traffic() if entry.devices:
                 np.add.at(self._byte_counts, self._sites[entry.devices], event.byte_counts)
 
@@ -251,7 +255,10 @@ class RegionMetrics:
         return expected_count, missed_count
 
     def list_round_seconds(self):
-        """A round lasts from its collect wave until 99% of its eventual servers serve it."""
+        """A round lasts from its first collect wave until 99% of its eventual servers serve it.
+
+        Only the devices that have been connected since that wave count.
+        """
         durations = []
         for version, start_time in self._round_start_times.items():
             if start_time > self._case.start_time and self._serve_counts[version]:

@@ -123,12 +123,12 @@ class FieldCadence(Cadence):
         """A rollout resets the interval, which then backs off with the time since."""
         entries, size = epoch.record.clusters, len(epoch.roster)
         joining_count = sum(entry.joining_count for entry in entries)
-        heard_count = joining_count + sum(entry.answered_count or 0 for entry in entries)
+        member_count = sum(entry.max_member_count for entry in entries)
         is_new = (epoch.number, WARM_UP_ROUND_COUNT) in [
             (e.head.version, e.head.round) for e in entries
         ]
         is_rollout = joining_count >= RESTARTED_SHARE * size
-        is_rollout |= is_new and heard_count < COMPLETE_SHARE * size
+        is_rollout |= is_new and member_count < COMPLETE_SHARE * size
         now, interval_seconds = self._port.get_time(), self._interval_seconds
         if is_rollout:
             self._rollout_time = now

@@ -10,7 +10,7 @@ An idle field link is silent, so nothing else would use it. A link may lead to a
   is a link that was down after the round interval had fallen, which the neighbor may not know.
   Each attempt on a link that is down can cost handshakes, so it gets at most one per round.
 - A census has listed the neighbor as absent. A root does so while it has no quorum, and after a
-  round that preceded its announced time.
+  round that preceded its announced time; at first, only the devices that are newly absent.
 
 A *pass* contacts each such neighbor once, in batches. The delay between batches backs off with each
 pass, but a pass never outlasts a round interval. Waves and changes of tree do not interrupt it.
