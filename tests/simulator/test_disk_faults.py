@@ -76,13 +76,12 @@ def test_no_round_waits_for_a_disk_that_the_quorum_does_not_need(write_seconds):
     check_promises(simulation)
 
 
-@pytest.mark.xfail(strict=True, reason="a wave's timeout on field links is 22 s longer")
 def test_no_wave_on_field_links_waits_for_a_disk_that_the_quorum_does_not_need():
     with Simulation(plan_fleet(5)) as simulation:
         simulation.run_for(890)
         node = next(n for n, host in simulation.get_hosts().items() if not host.get_proposers())
         simulation.apply_action(SetConditions(node, NodeConditions(write_delay_seconds=30)))
-        waves = collect_entries(simulation, 1200, WaveEnd)
+        waves = collect_entries(simulation, 9000, WaveEnd)
         assert max(entry.event.duration_seconds for entry in waves) < 20
 
 

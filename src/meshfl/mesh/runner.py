@@ -3,7 +3,8 @@
 A timeout never abandons a wave. It sends a Flush, which follows the request down the tree and
 leaves each device one repair time for its own answer, or longer for a write that the quorum needs.
 On stream links, a probe takes the same way earlier. Each awaited device confirms its state, and
-relays forward votes.
+relays forward votes. On field links, the flush leaves time for a repair, and the probe before it
+already ends the wait for writes.
 """
 
 import math
@@ -93,7 +94,7 @@ class WaveRunner:
         self._step = 0
         self._kind = WaveKind.CENSUS
         self.start_time = 0.0
-        self._is_flushed = False
+        self._is_flushed = self._has_abandoned_writes = False
         # The hash of the head whose successor's waves wait for writes.
         self._slow_head_hash: bytes | None = None
         self._on_answer: Callable[[Answer], None] | None = None
@@ -142,8 +143,9 @@ class WaveRunner:
         """The wave ends without its stragglers as soon as `is_decided` returns True."""
         self._on_answer, self._is_decided = on_answer, is_decided
         self.start_time, self._is_flushed = self._port.get_time(), False
+        self._has_abandoned_writes = False
         if self._waves.has_field_links:
-            self.schedule_step(self._get_timeout() + FIELD_REPAIR_SECONDS, self.flush_wave)
+            self.schedule_step(self._get_timeout(), self._abandon_writes)
         elif self._tree.is_successor:
             self.schedule_step(MIN_TIMEOUT_SECONDS, self._probe_wave)
         else:
@@ -159,8 +161,16 @@ class WaveRunner:
         # The limit keeps a clock jump from postponing the next flush by hours.
         delay_seconds = min(elapsed_seconds, TIMEOUT_MARGIN * self._compute_initial_timeout())
         self.schedule_step(max(MIN_TIMEOUT_SECONDS, delay_seconds), self.flush_wave)
+        self._send_flush(is_probe=False)
+
+    def _abandon_writes(self) -> None:
+        self.schedule_step(FIELD_REPAIR_SECONDS, self.flush_wave)
+        self._send_flush(is_probe=True)
+
+    def _send_flush(self, *, is_probe: bool) -> None:
+        self._has_abandoned_writes = True
         awaits_writes = self.get_head().hash == self._slow_head_hash
-        self._waves.flush_wave(Flush(self._waves.wave_id, awaits_writes=awaits_writes))
+        self._waves.flush_wave(Flush(self._waves.wave_id, is_probe, awaits_writes))
 
     def await_slow_writes(self) -> bool:
         """Call after a wave without a quorum. Return whether its flush may have abandoned writes.
@@ -168,7 +178,7 @@ class WaveRunner:
         If so, the remaining waves of this epoch wait for them.
         """
         head_hash = self.get_head().hash
-        if not self._is_flushed or self._slow_head_hash == head_hash:
+        if not self._has_abandoned_writes or self._slow_head_hash == head_hash:
             return False
         self._slow_head_hash = head_hash
         return True
@@ -250,11 +260,14 @@ class WaveRunner:
         self._port.record(
             WaveEnd(kind.value, reply_count, duration_seconds, self._is_flushed, device_count)
         )
+        # A timeout that grew with this delay would soon wait for the slow disk again.
+        probe_seconds = 2 * (self._waves.get_repair_seconds() + height * self._hop_seconds)
+        write_delay_seconds = probe_seconds if self._has_abandoned_writes else 0
         # A wave outlasts its timeout without a flush if the process was paused.
-        if self._is_flushed or duration_seconds > timeout_seconds:
+        if self._is_flushed or duration_seconds > timeout_seconds + write_delay_seconds:
             ceiling_seconds = max(timeout_seconds, TIMEOUT_MARGIN * self._compute_initial_timeout())
             self._timeouts[kind] = min(TIMEOUT_GROWTH * timeout_seconds, ceiling_seconds)
-        else:
+        elif duration_seconds <= timeout_seconds:
             # Rise to a slow wave at once, and fall by at most half after a quick one.
             measured_seconds = MIN_TIMEOUT_SECONDS + TIMEOUT_MARGIN * duration_seconds
             self._timeouts[kind] = max(measured_seconds, timeout_seconds / 2)
