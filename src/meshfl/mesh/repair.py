@@ -105,7 +105,12 @@ class Repair:
         self._detour: tuple[float, int] | None = None
 
     def search_parent(
-        self, candidates: list[int], load: int = 0, *, needs_gain: bool = False
+        self,
+        candidates: list[int],
+        load: int = 0,
+        *,
+        needs_gain: bool = False,
+        first_count: int = 1,
     ) -> None:
         """Ask `candidates` in order. If `load` is not 0, only one with that capacity accepts."""
         request = PathRequest(self._tree_id, self._waves.position.level, load)
@@ -113,7 +118,7 @@ class Repair:
         # A reversal lowers the level, perhaps below limits for which other orphans are waiting.
         for limit in [limit for limit in self._deferred if limit >= request.level_limit]:
             self._answer_deferred(limit, is_broken=not load)
-        self._ask_candidates(self._search, 1)
+        self._ask_candidates(self._search, first_count)
 
     def search_detour(self, orphan: int, limit: float) -> None:
         position = self._waves.position
