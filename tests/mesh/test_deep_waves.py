@@ -90,6 +90,7 @@ def test_the_probe_of_the_last_pending_child_is_forwarded():
 def create_runner():
     port, waves = Mock(get_time=lambda: 0.0), Mock(has_field_links=True, sequence=0)
     waves.measure_subtree.return_value = 2, 1, 0, ()
+    waves.get_repair_seconds.return_value = 12 * HOP_SECONDS
     waves.content.take_answer.return_value.votes = None
     head = Mock(partition=b"", roster=range(400_000))
     return port, waves, WaveRunner(port, Mock(), waves, lambda: head, Mock(), HOP_SECONDS)
