@@ -4,7 +4,11 @@ python -m benchmarks.radio.storm_recovery --devices 2000
 """
 
 import argparse
+import sys
+from pathlib import Path
 from random import Random
+
+sys.path.insert(0, str(Path(__file__).parents[2]))
 
 from benchmarks.radio.mesh_queries import WARM_UP_SECONDS, count_sent_bytes, list_absent_devices
 from meshfl.admin.recovery import EPOCH_STRIDE

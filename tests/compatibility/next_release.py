@@ -37,7 +37,7 @@ EDITS = {
         "        self.task = task\n": (
             "        self.task = task\n"
             f"        if request.header.protocol_level >= {NEXT_LEVEL}:\n"
-            "            self._port.send(source, NextMessage())\n"
+            "            self.port.send(source, NextMessage())\n"
         ),
         "    Census: ": "    NextMessage: lambda *_: None,\n    Census: ",
     },

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import uvloop
 
-from meshfl.node.transport import dtls_carrier, field
+from meshfl.node.transport import dtls_carrier, field_peer
 from tests.node.test_field_transport import Endpoint
 from tests.support.waiting import await_condition
 
@@ -65,7 +65,7 @@ def test_a_dial_uses_the_interface_of_its_zone(create_fleet, transport):
 
 
 def test_a_dialed_session_is_replaced_once_its_interface_is_recreated(create_fleet, monkeypatch):
-    monkeypatch.setattr(field, "UNANSWERED_SECONDS", 0.1)
+    monkeypatch.setattr(field_peer, "UNANSWERED_SECONDS", 0.1)
     monkeypatch.setattr(dtls_carrier, "INITIAL_RETRY_SECONDS", 0.05)
     fleet = create_fleet(3, 3)
 

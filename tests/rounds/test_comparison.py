@@ -132,7 +132,7 @@ def test_a_best_model_that_only_the_archives_hold_still_limits_the_loss():
         losses = list_served_losses(simulation, 5)
         for host in simulation.get_hosts().values():
             for device in host._devices.values():
-                del device.models.models[host.newest_epoch.record.clusters[0].best_hash]
+                device.models.models.pop(host.newest_epoch.record.clusters[0].best_hash, None)
         losses += list_served_losses(simulation, 10)
     assert max(losses) <= 0.103
 
@@ -165,7 +165,7 @@ def test_a_cluster_trains_although_no_disk_has_its_best_model(monkeypatch):
         monkeypatch.setattr("meshfl.archive.layout.read_model", lambda *_: None)
         for host in simulation.get_hosts().values():
             for device in host._devices.values():
-                del device.models.models[host.newest_epoch.record.clusters[0].best_hash]
+                device.models.models.pop(host.newest_epoch.record.clusters[0].best_hash, None)
         run_rounds(simulation, 5)
     check_promises(simulation)
 
