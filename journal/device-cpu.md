@@ -73,7 +73,7 @@ Churn costs about 26 of an epoch's 112 µs. If it kept that cost, and both waves
 
 **Decision: not adopted.**
 
-- Interpreted access to the arrays is 14 times as slow as the objects. So repairs, markers and membership would have to be compiled too, or exist twice. That rewrites most of 11,000 lines, and the searches that check them.
+- Interpreted access to the arrays is 14 times as slow as the objects. So repairs, markers and membership would have to be compiled too, or exist twice. That rewrites most of 12,000 lines, and the searches that check them.
 - Plain Python would no longer be usable. Numba's import takes 57 MB, and a one-device node has under 5 MB to spare, so the project would need binary wheels.
 
 It is the only design that has reached the target, and the one to choose if nodes of thousands of devices become more than a stand-in.
