@@ -21,9 +21,11 @@ from pathlib import Path
 
 import pyarrow.csv
 import pyarrow.parquet
-from command_timer import CommandTimer
-from route_times import time_requests
 
+sys.path.insert(0, str(Path(__file__).parents[2]))
+
+from benchmarks.runtime.command_timer import CommandTimer
+from benchmarks.runtime.route_times import time_requests
 from meshfl.api import connect_fleet, open_fleet
 from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.node.addresses import allocate_ports

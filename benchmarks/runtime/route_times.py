@@ -7,10 +7,12 @@ import argparse
 import subprocess
 import sys
 from functools import partial
+from pathlib import Path
 from urllib.parse import quote
 
-from command_timer import time_call
+sys.path.insert(0, str(Path(__file__).parents[2]))
 
+from benchmarks.runtime.command_timer import time_call
 from meshfl.api import DeviceReading, NodeClient, Reading, connect_fleet
 from meshfl.client.openapi import OPERATIONS
 
