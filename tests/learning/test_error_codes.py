@@ -12,7 +12,7 @@ from tests.learning.test_scheduled_loads import generate_schedule
 pytestmark = pytest.mark.filterwarnings("error")
 
 
-@pytest.mark.parametrize("codes", [(65535,), (-9999,), (65535, 32767), (3276.7,)], ids=str)
+@pytest.mark.parametrize("codes", [(65535,), (-9999,), (65535, 32767), (3276.7,), (4095,)], ids=str)
 @pytest.mark.parametrize("slots", [[1], [95], range(88, 104)], ids=str)
 def test_a_daily_code_equals_a_gap_in_forecasts_signatures_and_updates(codes, slots):
     loads = generate_loads(1, 10).repeat(2, axis=0)
@@ -39,7 +39,10 @@ def test_a_large_switched_load_is_no_code(base_kw, peak_kw, noise):
     assert forecast_histories([loads], "local")[0, 1, 0] == pytest.approx(peak_kw, rel=0.2)
 
 
-@pytest.mark.parametrize(("peak_kw", "noise"), [(630, 0), (1000, 0.001), (-500, 0.001), (2500, 0)])
+@pytest.mark.parametrize(
+    ("peak_kw", "noise"),
+    [(630, 0), (1000, 0.001), (-500, 0.001), (2500, 0), (3000, 0), (-5000, 0), (20_000, 0.001)],
+)
 def test_a_steady_load_on_a_timer_is_no_code_and_overloads_its_transformer(peak_kw, noise):
     slots = np.arange(20 * 96) % 96
     loads = np.where((slots >= 32) & (slots < 64), peak_kw, 2.0)[None]
@@ -63,7 +66,7 @@ def test_a_daily_999_among_small_loads_is_a_code():
 
 
 def test_a_constant_load_with_a_brief_standby_is_no_code():
-    values = np.full((1, 100), 5000, np.float32)
+    values = np.full((1, 100), 9999, np.float32)
     values[0, 40:60] = 3
     remove_error_codes(values, 96)
     assert np.isfinite(values).all()

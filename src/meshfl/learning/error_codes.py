@@ -9,16 +9,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats
+from meshfl.learning.order_statistics import find_jump_rows
+from meshfl.learning.rounding import round_readings
 
 # A fault exceeds every other magnitude, plus _STANDBY_KW, by this factor. The sum keeps any load of
 # under 300 kW from counting as one, however small its standby load is.
 _MIN_FAULT_RATIO, _STANDBY_KW = 30, 10
 _MAX_CODE_COUNT = 2
-# A code exceeds what a distribution transformer carries, or is the one common code below that. The
-# rounding makes a steady load as exact as a code, so nothing else separates them.
-_MIN_CODE_KW = 3000
-# The rounding interval of 999.
-_NINES_MIN_KW, _NINES_MAX_KW = 996, 1000
+# The rounding makes a steady load as exact as a code, so only its value separates them. A code is
+# the limit of a register, in kW or in tenths of one, or exceeds what a feeder carries.
+_MIN_ARBITRARY_CODE_KW = 30_000
+_REGISTER_LIMITS_KW = [999, 9999, 3276.7, 6553.5, *(2**bits - 1 for bits in (12, 13, 14))]
+_ROUNDED_LIMITS_KW = frozenset(round_readings(np.array(_REGISTER_LIMITS_KW, np.float32)).tolist())
 # This share of a scheduled load's readings has a counterpart a day or a week away.
 _MIN_RECURRING_SHARE = 0.75
 
@@ -30,6 +32,8 @@ def remove_error_codes(values: Floats, day_steps: int, min_remaining_count: int 
     """
     magnitudes = np.abs(values)
     (rows,) = (np.fmax.reduce(magnitudes, 1, initial=0) > _MIN_FAULT_RATIO * _STANDBY_KW).nonzero()
+    if len(rows):
+        rows = rows[find_jump_rows(magnitudes[rows], _MIN_FAULT_RATIO)]
     if not len(rows):
         return
     ordered = np.sort(magnitudes[rows])
@@ -44,7 +48,8 @@ def remove_error_codes(values: Floats, day_steps: int, min_remaining_count: int 
 
 
 def _can_be_code(load_kw: float) -> bool:
-    return abs(load_kw) >= _MIN_CODE_KW or _NINES_MIN_KW <= abs(load_kw) < _NINES_MAX_KW
+    (magnitude_kw,) = round_readings(np.array([abs(load_kw)], np.float32)).tolist()
+    return magnitude_kw >= _MIN_ARBITRARY_CODE_KW or magnitude_kw in _ROUNDED_LIMITS_KW
 
 
 def _select_faults(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -> NDArray[np.bool_]:
