@@ -10,28 +10,22 @@ from numpy.typing import NDArray
 from meshfl.learning.arrays import Floats, count_steps, stack_shifts
 
 _BLOCK_STEPS = 512
-_MAX_STEP_COUNT = 16 * _BLOCK_STEPS
+_MAX_STEP_COUNT = 8 * _BLOCK_STEPS
 # With fewer rows, the additional NumPy calls cost more than they save.
 _MIN_BLOCKWISE_ROW_COUNT = 8
 # Rows of this many samples sort in 0.1 us.
 _SAMPLE_COUNT = 62
-_MAX_KEY, _INFINITY_KEY = 0x7FFFFFFF, 0x7F800000
+_MAX_KEY = 0x7FFFFFFF
 
 _Keys = NDArray[np.int32]
 
 
 def select_order_statistics(series: Floats, ranks: NDArray[np.intp]) -> Floats:
-    """Return the values at `ranks`, [device, k], of each sorted row. np.nan sorts last.
-
-    This is fastest for ranks in the outer tenths of a row's readings.
-    """
+    """Return the values at `ranks`, [device, k], of each sorted row. np.nan sorts last."""
     row_count, step_count = series.shape
     if row_count < _MIN_BLOCKWISE_ROW_COUNT or not _BLOCK_STEPS < step_count <= _MAX_STEP_COUNT:
         return _select_by_sorting(series, ranks)
-    values, is_exact = _select_from_tails(series, ranks % step_count)
-    if len(rows := np.flatnonzero(~is_exact.all(axis=1))):
-        values[rows] = _select_by_sorting(series[rows], ranks[rows])
-    return values
+    return _select_from_blocks(series, ranks % step_count)
 
 
 def _select_by_sorting(series: Floats, ranks: NDArray[np.intp]) -> Floats:
@@ -48,35 +42,38 @@ def _reverse_negatives(bits: _Keys, out: _Keys | None = None) -> _Keys:
     return flips
 
 
-def _select_from_tails(series: Floats, ranks: NDArray[np.intp]) -> tuple[Floats, NDArray[np.bool_]]:
-    """Sort each block of a row, and then merge only the blocks' tails on the side of the rank.
+def _select_from_blocks(series: Floats, ranks: NDArray[np.intp]) -> Floats:
+    """Sort each block of a row, and then merge only a short window of each.
 
-    Also return whether each value is exact, which it is if no block's omitted part reaches it.
+    Every `block_count`-th value of a sorted block is a sample. Their order gives a lower bound
+    with a known rank, within `margin`. The windows start at the last samples up to that bound.
     """
     row_count, step_count = series.shape
     block_count = -(-step_count // _BLOCK_STEPS)
-    block_steps, tail_steps = -(-step_count // block_count), _BLOCK_STEPS // block_count
-    keys = np.empty((row_count, block_count * block_steps), np.int32)
+    sample_count, margin = -(-step_count // block_count**2), block_count * (block_count - 1)
+    keys = np.empty((row_count, block_count**2 * sample_count), np.int32)
     _reverse_negatives(series.view(np.int32), keys[:, :step_count])
     keys[:, step_count:] = _MAX_KEY
-    blocks = keys.reshape(row_count, block_count, block_steps)
+    blocks = keys.reshape(row_count, block_count, -1)
     blocks.sort()
-    # The next three arrays are by [device, k, block].
-    counts = count_steps(blocks <= _INFINITY_KEY)[:, None]
-    is_upper = 2 * ranks[..., None] >= counts.sum(axis=2, keepdims=True)
-    starts = np.maximum(counts - tail_steps, 0) * is_upper
-    rows = np.arange(row_count)[:, None]
-    windows = stack_shifts(blocks, block_steps - tail_steps + 1)
-    tails = windows[rows[..., None], np.arange(block_count), starts]
-    lower_bounds = np.where(starts > 0, tails[..., 0], -_MAX_KEY).max(axis=2)
-    upper_bounds = np.where(starts + tail_steps < counts, tails[..., -1], _MAX_KEY).min(axis=2)
-    merged = tails.reshape(*ranks.shape, -1)
+    samples = blocks[..., block_count - 1 :: block_count].copy()
+    rows, indexes = np.arange(row_count)[:, None], (ranks - margin) // block_count
+    bounds = np.sort(samples.reshape(row_count, -1))[rows, indexes.clip(0)]
+    bounds[indexes < 0] = -_MAX_KEY
+    # argmax needs a sample above each bound. A window starts before the last one anyway.
+    samples[..., -1] = _MAX_KEY
+    np.minimum(bounds, _MAX_KEY - 1, out=bounds)
+    # [device, k, block]
+    starts = block_count * np.argmax(samples[:, None] > bounds[..., None, None], axis=3)
+    np.minimum(starts, blocks.shape[2] - margin, out=starts)
+    windows = stack_shifts(blocks, blocks.shape[2] - margin + 1)
+    merged = windows[rows[..., None], np.arange(block_count), starts].reshape(*ranks.shape, -1)
     merged.sort()
     indexes = ranks - starts.sum(axis=2)
-    values = merged[rows, np.arange(ranks.shape[1]), indexes % merged.shape[2]]
-    is_exact = (indexes >= 0) & (indexes < merged.shape[2])
-    is_exact &= (lower_bounds <= values) & (values <= upper_bounds)
-    return _reverse_negatives(values).view(np.float32), is_exact
+    values = merged[rows, np.arange(ranks.shape[1]), indexes.clip(0)]
+    # A bound that occurs often can be the result, and lie before the windows.
+    values = np.where((indexes < 0) | (values < bounds), bounds, values)
+    return _reverse_negatives(values).view(np.float32)
 
 
 def find_jump_rows(magnitudes: Floats, min_ratio: float) -> NDArray[np.intp]:

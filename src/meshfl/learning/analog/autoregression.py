@@ -8,6 +8,7 @@ from meshfl.learning.analog.history import History, take_columns
 from meshfl.learning.analog.reductions import compute_quantiles, count_values, fill_missing
 from meshfl.learning.analog.windows import Indexes
 from meshfl.learning.arrays import Floats, pad_steps, stack_shifts, sum_steps
+from meshfl.learning.toeplitz import solve_toeplitz
 
 _ORDER = 24
 # A day's weight in the profile decays by 1 / e in this many days.
@@ -50,13 +51,11 @@ def compute_baselines(history: History, quantiles: Floats) -> tuple[Floats, Floa
     terms[2] = np.sinh(np.fmin(np.fmax(days, lowest - margins), highest + margins))
     terms[2] -= np.sinh(median)
     terms[1:] *= terms[0]
-    is_rest_day = windows.is_rest_day.reshape(shape)
-    rest = np.einsum("trds,rds->trs", terms, is_rest_day[:, :day_count].astype(np.float32))
-    rest = rest[:, :, None]
+    is_rest_day = windows.is_rest_day.reshape(shape).astype(np.float32)
+    rest = np.einsum("trds,rds->trs", terms, is_rest_day[:, :day_count])[:, :, None]
     working = terms.sum(2, keepdims=True) - rest
-    sums = np.where(
-        is_rest_day, rest + _OTHER_TYPE_WEIGHT * working, working + _OTHER_TYPE_WEIGHT * rest
-    )
+    sums = is_rest_day * (rest + _OTHER_TYPE_WEIGHT * working)
+    sums += (1 - is_rest_day) * (working + _OTHER_TYPE_WEIGHT * rest)
     sums[:, :, :day_count] -= terms
     means = sums[1:] / (sums[0] + _OTHER_TYPE_WEIGHT**2)
     return (means[0] + median).reshape(row_count, -1), (means[1] + np.sinh(median)).reshape(
@@ -82,7 +81,7 @@ def forecast_series(series: Floats, leads: Indexes, day_steps: int) -> Autoregre
     correlations = np.divide(covariances, variances)
     correlations[:, 0] = 1
     targets = take_columns(correlations, leads[..., None] + lags)
-    weights = np.linalg.solve(correlations[:, np.abs(lags[:, None] - lags)], targets.mT).mT.copy()
+    weights = solve_toeplitz(correlations[:, :_ORDER], targets)
     unexplained = np.maximum(1 - np.vecdot(weights, targets), 0)
     return Autoregression(
         np.vecdot(weights, clipped[:, None, : -_ORDER - 1 : -1].copy()),

@@ -72,7 +72,7 @@ def compress_history(windows: Windows) -> History:
     loads = np.arcsinh(scaled_loads)
     past = loads[:, :column_count]
     changes = np.abs(past[:, 1:] - past[:, :-1])
-    limits = compute_quantiles(_drop_zeros(changes), [0.85])[0, :, None]
+    limits = compute_quantiles(_drop_zeros(changes.copy()), [0.85])[0, :, None]
     units = fill_missing(compute_mean(np.minimum(changes, limits))) + _MIN_UNIT
     gap_steps = np.argmax((past == past)[:, ::-1], axis=1, keepdims=True)
     newest = fill_missing(np.take_along_axis(past, column_count - 1 - gap_steps, 1))
@@ -90,4 +90,6 @@ def take_columns(values: NDArray[Scalar], columns: Indexes) -> NDArray[Scalar]:
 
 
 def _drop_zeros(magnitudes: Floats) -> Floats:
-    return np.where(magnitudes > 0, magnitudes, np.float32(np.nan))
+    """Replace zeros with NaN, in place. A mask is slower, since it mispredicts branches."""
+    magnitudes *= magnitudes / magnitudes
+    return magnitudes

@@ -6,11 +6,19 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import ArrayLike
 
-from meshfl.learning.arrays import Floats
+from meshfl.learning.arrays import Floats, count_steps
+from meshfl.learning.order_statistics import select_order_statistics
+
+# From this size on, a copy with a sparse mask is faster than np.where, and counting bits than BLAS.
+_MIN_LARGE_SIZE, _MIN_LONG_STEPS = 2048, 513
 
 
 def fill_missing(values: Floats, fallback: ArrayLike = 0) -> Floats:
-    return np.where(values == values, values, fallback)
+    if values.size < _MIN_LARGE_SIZE or np.ndim(fallback):
+        return np.where(values == values, values, fallback)
+    filled = values.copy()
+    np.copyto(filled, fallback, where=values != values)
+    return filled
 
 
 def count_values(values: Floats) -> Floats:
@@ -32,9 +40,8 @@ def _get_span_matrix(size: int, spans: tuple[int, ...]) -> Floats:
 
 def average_spans(values: Floats, spans: tuple[int, ...]) -> Floats:
     """Return [..., span]: the means of the last `spans` values."""
-    is_valid = values == values
-    sums = sum_spans(np.where(is_valid, values, np.float32(0)), spans)
-    return sums / sum_spans(is_valid.astype(np.float32), spans)
+    counts = sum_spans((values == values).astype(np.float32), spans)
+    return sum_spans(fill_missing(values), spans) / counts
 
 
 def compute_mean(values: Floats) -> Floats:
@@ -43,9 +50,16 @@ def compute_mean(values: Floats) -> Floats:
 
 def compute_quantiles(values: Floats, levels: Sequence[float]) -> Floats:
     """Return [level, ...]. A level between two values gives their mean."""
-    ordered, size = values.copy(), values.shape[-1]
-    ordered.sort()
+    size = values.shape[-1]
     levels_by_row = np.array(levels, np.float32).reshape(-1, *[1] * (values.ndim - 1))
+    if values.ndim == 2 and size >= _MIN_LONG_STEPS:
+        ranks = levels_by_row * np.maximum(count_steps(values == values) - 1, 0).astype(np.float32)
+        indexes = np.concatenate([ranks, np.ceil(ranks)]).astype(np.intp)
+        # Arithmetic can set the sign bit of a NaN, which would then sort first.
+        low, high = np.split(select_order_statistics(fill_missing(values, np.nan), indexes.T).T, 2)
+        return np.asarray((low + high) / 2)
+    ordered = values.copy()
+    ordered.sort()
     starts = np.arange(0, values.size, size).reshape(values.shape[:-1])
     # The counts are integers, so this product needs no protection from the other rows.
     counts = (ordered == ordered).astype(np.float32) @ _get_span_matrix(size, (size,))[:, 0]

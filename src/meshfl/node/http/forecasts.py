@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
@@ -66,7 +66,7 @@ class ForecastHandlers:
             raise web.HTTPServiceUnavailable(
                 text=f"device {spec.device_id!r} has too few readings for a forecast"
             )
-        return build_json(self._build_body(spec, status, forecast))
+        return build_json(self._build_body(spec, status, forecast, self._ratings.load_ratings()))
 
     async def _list_forecasts(self, request: web.Request) -> web.StreamResponse:
         """Stream the array, so that a client's timeout does not apply to the whole node."""
@@ -145,8 +145,9 @@ class ForecastHandlers:
         async with self._batch_lock:
             stages = workload.stage_forecasts([spec.index for spec, _ in batch], model)
             forecasts, stage_seconds = await self._run_stages(stages)
+        ratings_kw = self._ratings.load_ratings()
         bodies = [
-            self._build_body(spec, status, forecast)
+            self._build_body(spec, status, forecast, ratings_kw)
             for (spec, status), forecast in zip(batch, forecasts, strict=True)
             if forecast and spec.index in self._node.host.specs
         ]
@@ -170,11 +171,15 @@ class ForecastHandlers:
                     return stop.value, max(longest_seconds, time.thread_time() - start_time)
 
     def _build_body(
-        self, spec: DeviceSpec, status: DeviceStatus, forecast: Forecast
+        self,
+        spec: DeviceSpec,
+        status: DeviceStatus,
+        forecast: Forecast,
+        ratings_kw: Mapping[str, float],
     ) -> schema.Forecast:
         sensor = get_forecasting(self._node).workload.get_sensor_status(spec.index)
         causes = find_stale_causes(status, sensor, self._node.config.settings, time.time())
-        rating_kw = self._ratings.load_ratings().get(spec.device_id)
+        rating_kw = ratings_kw.get(spec.device_id)
         issue_time = forecast.weather_issue_time
         return schema.Forecast(
             origin=_convert_timestamp(forecast.origin),
