@@ -29,6 +29,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [A learned network instead of screening rules](analog-network.md)
 - [How a cluster trains the analog network](cluster-training.md)
 - [A second network, and a filter of extreme readings](second-network.md)
+- [A calibrated mean, and a drift term](calibrated-mean.md)
 - [The private model and the guard](private-model.md)
 - [A serving path with a mean, quantiles and a reaction to faults](serving-path.md)
 - [One serving path, without screening rules](serving-without-rules.md)

@@ -31,6 +31,8 @@ _LEVEL_COUNT = 32
 _MAX_CACHED_TABLES = _LEVEL_COUNT + 1
 # Past peaks from before a change of the load must not distort the tail further than this.
 _MAX_RISE_RATIO = 4
+# The mean of max(x, 0) for a normal x, in units of its 90% quantile.
+_MEAN_POSITIVE_DEVIATION = np.float32(0.311)
 _GOLDEN_FRACTION = (5**0.5 - 1) / 2
 
 
@@ -70,20 +72,23 @@ def estimate_peaks(
     lowest, highest = compute_load_limits(readings / np.float32(MAX_COARSE_RATIO if is_new else 1))
     peaks, troughs = np.empty((2, len(values), PATH_COUNT), np.float32)
     rises, falls = loads.upper - loads.median, loads.median - loads.lower
+    # Past peaks count half for a day, and not at all for one step, which the forecast describes.
+    weight = min((horizon - 1) / slot_count, 1) / 2
+    # Only the mean has the drift, so over a day the paths take its value as theirs.
+    shifts = loads.mean - loads.median - _MEAN_POSITIVE_DEVIATION * (rises - falls)
+    centers = loads.median + 2 * weight * shifts.clip(-falls / 2, rises / 2)
     for level in set(levels.tolist()):
         deviations = _draw_deviations(level, horizon).astype(np.float32)
         above, below = np.maximum(deviations, 0), np.minimum(deviations, 0)
         for row in np.flatnonzero(levels == level).tolist():
             paths = above * rises[row]
             paths += below * falls[row]
-            paths += loads.median[row]
+            paths += centers[row]
             paths.max(axis=0, out=peaks[row])
             paths.min(axis=0, out=troughs[row])
     # [peak or negated trough, device, ...]
     extremes = np.array([peaks, -troughs])
     floors = np.array([loads.upper.max(axis=1), -loads.lower.min(axis=1)])
-    # Past peaks count half for a day, and not at all for one step, which the forecast describes.
-    weight = min((horizon - 1) / slot_count, 1) / 2
     past_rises = measure_past_rises(readings, horizon, slot_count)[..., None]
     _stretch_tails(extremes, past_rises, weight, floors)
     # The bound of an earlier origin, which an incomplete step blends in, can be wider.

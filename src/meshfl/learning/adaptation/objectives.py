@@ -9,7 +9,7 @@ from meshfl.learning.adaptation.adapter import ADAPTER_SIZE, project_gradients
 from meshfl.learning.adaptation.examples import CHUNK_SIZE, ExampleSampler
 from meshfl.learning.analog.examples import Examples
 from meshfl.learning.analog.loss import compute_gradients
-from meshfl.learning.analog.network import MEAN, Stabilizers, apply_network
+from meshfl.learning.analog.network import apply_network
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
 from meshfl.learning.forecaster import Forecaster
@@ -22,12 +22,7 @@ CLEAN_EXAMPLE_COUNT, EVENT_EXAMPLE_COUNT = 4 * CHUNK_SIZE, CHUNK_SIZE
 EVENT_WEIGHT = 0.4
 # Gradients are clipped to this norm, which those of smooth loads do not reach.
 CLIP_NORM = 0.4
-# The network's robust loss discounts peaks, which leaves the mean of a spiky load 5% too low.
-BIAS_WEIGHT = 1.5
 VALIDATION_EXAMPLE_COUNT = 2 * CHUNK_SIZE
-# Clipping and the injected faults lower the mean, against the term of BIAS_WEIGHT. This offsets
-# them (journal/second-network.md).
-_STABILIZERS = Stabilizers(underestimate_factor=1.3)
 
 # With this weight, the pinball losses of a normal error add up to its mean absolute value.
 _PINBALL_WEIGHT = 0.7
@@ -45,39 +40,21 @@ def compute_adapter_gradient(
 
     def compute_loss_gradient(examples: Examples) -> Floats:
         weights = sampler.draw_secret_weights(len(examples.targets))
-        return project_gradients(
-            compute_gradients(network, examples, weights, None, _STABILIZERS)[1]
-        )
+        return project_gradients(compute_gradients(network, examples, weights)[1])
 
     event_origins = sampler.draw_origins(is_allowed, 1).repeat(EVENT_EXAMPLE_COUNT)
     event_gradient = compute_loss_gradient(sampler.draw_event_examples(event_origins))
-    chunks = []
-    for examples in sampler.iterate_clean_examples(origins):
-        weights = sampler.draw_secret_weights(len(examples.targets))
-        chunks.append((compute_loss_gradient(examples), *_measure_bias(network, examples, weights)))
-    clean_gradient, bias, bias_gradient = (np.mean(x, axis=0) for x in zip(*chunks, strict=True))
+    chunks = map(compute_loss_gradient, sampler.iterate_clean_examples(origins))
+    clean_gradient = np.mean(list(chunks), axis=0)
     return np.asarray(
-        EVENT_WEIGHT * _normalize_vector(event_gradient, CLIP_NORM)
-        + (1 - EVENT_WEIGHT) * _normalize_vector(clean_gradient, CLIP_NORM)
-        + BIAS_WEIGHT * bias.clip(-1, 1) * _normalize_vector(bias_gradient, 1e-9),
+        EVENT_WEIGHT * _normalize_gradient(event_gradient)
+        + (1 - EVENT_WEIGHT) * _normalize_gradient(clean_gradient),
         np.float32,
     )
 
 
-def _normalize_vector(vector: Floats, min_norm: float) -> Floats:
-    return vector / np.float32(max(float(np.linalg.norm(vector)), min_norm))
-
-
-def _measure_bias(network: Parameters, examples: Examples, weights: Floats) -> tuple[float, Floats]:
-    """Return the mean's average error, and its gradient."""
-    forecasts, backward = apply_network(network, examples.inputs)
-    is_target = examples.targets == examples.targets
-    d_forecasts = np.zeros_like(forecasts)
-    d_forecasts[..., MEAN] = is_target * np.abs(weights * examples.inputs.scales)[:, None]
-    d_forecasts /= is_target.size
-    bias = np.vdot(d_forecasts[..., MEAN], np.nan_to_num(forecasts[..., MEAN] - examples.targets))
-    gradients = backward(d_forecasts, np.ones_like(weights), network, Stabilizers(np.inf))
-    return float(bias), project_gradients(gradients)
+def _normalize_gradient(gradient: Floats) -> Floats:
+    return gradient / np.float32(max(float(np.linalg.norm(gradient)), CLIP_NORM))
 
 
 def measure_network_losses(

@@ -1,18 +1,16 @@
 """Selects the analogs, and describes how the loads before each one match the newest loads."""
 
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
 from meshfl.learning.analog.history import History, take_columns
 from meshfl.learning.analog.reductions import (
-    average_spans,
     compute_mean,
     compute_median,
     fill_missing,
     stack_features,
-    sum_spans,
 )
 from meshfl.learning.analog.windows import MIN_HISTORY_DAYS, Indexes
 from meshfl.learning.arrays import Floats
@@ -27,8 +25,12 @@ _NEIGHBOR_LAG_WEIGHTS = 0.8 ** np.arange(12, dtype=np.float32)
 # A neighbor has at least this many later steps.
 _MIN_NEIGHBOR_AGE = 4
 # A gap counts as this difference of compressed loads, which exceeds most others.
-_MAX_DIFFERENCE = np.float32(3)
+_MAX_DIFFERENCE, _GAP_LOAD = np.float32(3), np.float32(100)
 _MAX_FACTOR = np.float32(1e4)
+# The longest span is compared at this many of its steps.
+_SAMPLE_COUNT = 32
+# The neighbors are searched in the groups of columns that have the closest members.
+_GROUP_SIZE = 16
 
 
 class Analogs(NamedTuple):
@@ -47,43 +49,46 @@ class Analogs(NamedTuple):
 
 def select_analogs(history: History) -> Analogs:
     windows, spans = history.windows, history.spans
-    origin, day_steps, period = windows.origin_column, windows.day_steps, spans[-1]
+    origin, day_steps = windows.origin_column, windows.day_steps
     rows = np.arange(len(history.loads))[:, None]
     columns = np.empty((len(rows), ANALOG_COUNT), np.intp)
     columns[:, :DAILY_ANALOG_COUNT] = origin - day_steps * np.arange(1, DAILY_ANALOG_COUNT + 1)
     columns[:, DAILY_ANALOG_COUNT:] = _find_neighbors(history)
-    past_scaled, past = (
-        sliding_window_view(loads, period, axis=1)[rows, columns + 1 - period]
-        for loads in (history.scaled_loads, history.loads)
-    )
-    future = sliding_window_view(history.loads, day_steps, axis=1)[rows, columns + 1]
+    lags, span_matrix = _sample_lags(spans)
+    day, short = slice(len(lags) - spans[3]), slice(-spans[3], None)
+    indexes = (history.loads.shape[1] * rows + columns)[..., None] - lags
+    past_scaled, past = history.scaled_loads.take(indexes), history.loads.take(indexes)
+    future, previous = (history.loads.take(indexes[..., day] + n) for n in (day_steps, -1))
     recent_scaled, recent = (
-        loads[:, None, origin + 1 - period : origin + 1]
-        for loads in (history.scaled_loads, history.loads)
+        loads.take(origin - lags, 1)[:, None] for loads in (history.scaled_loads, history.loads)
     )
 
     differences, ratios = recent_scaled - past_scaled, recent_scaled / past_scaled
     ratios[np.abs(ratios) > _MAX_FACTOR] = np.nan
-    shifts = [differences[..., -1]]
-    shifts += [compute_median(differences[..., -span:]) for span in (3, *spans[3:])]
-    factors = [compute_median(ratios[..., -span:]) for span in (3, *spans[3:])]
+    parts = slice(-3, None), short, day
+    shifts = [differences[..., -1], *(compute_median(differences[..., part]) for part in parts)]
     shifts = [fill_missing(shift) for shift in shifts]
-    factors = [fill_missing(factor, np.float32(1)) for factor in factors]
+    factors = [fill_missing(compute_median(ratios[..., part]), np.float32(1)) for part in parts]
 
     errors = recent - past
-    counts = sum_spans((errors == errors).astype(np.float32), spans)
+    is_pair = (errors == errors).astype(np.float32)
+    counts = is_pair @ span_matrix
+    filled_past, filled_recent = fill_missing(past_scaled), fill_missing(recent)
 
     def encode_errors(estimates: Floats, first_span: int) -> Floats:
-        sums = sum_spans(np.fmax(np.abs(recent - estimates), 0), spans[first_span:])
+        """Overwrite `estimates`, which has no gaps."""
+        estimates -= filled_recent
+        estimates *= is_pair
+        sums = np.abs(estimates, out=estimates) @ span_matrix[:, first_span:]
         return np.moveaxis(history.encode_magnitude(sums / counts[..., first_span:]), -1, 0)
 
-    adjusted_pasts = [past_scaled + shifts[index][..., None] for index in (1, 3)]
-    adjusted_pasts += [past_scaled * factors[index][..., None] for index in (0, 2)]
-    mean_errors = sum_spans(fill_missing(errors), spans) / counts
+    adjusted_pasts = [filled_past + shifts[index][..., None] for index in (1, 3)]
+    adjusted_pasts += [filled_past * factors[index][..., None] for index in (0, 2)]
+    mean_errors = fill_missing(errors) @ span_matrix / counts
     ages = ((origin - columns) / day_steps).astype(np.float32)
-    overlaps = np.divide(counts[..., -1], period)
-    raw_errors = encode_errors(past, 0)
-    adjusted_errors = [encode_errors(np.arcsinh(loads), 2) for loads in adjusted_pasts]
+    overlaps = counts[..., -1] / span_matrix[:, -1].sum()
+    raw_errors = encode_errors(fill_missing(past), 0)
+    adjusted_errors = [encode_errors(np.arcsinh(loads, out=loads), 2) for loads in adjusted_pasts]
     daily_errors = (
         raw_errors[2],
         raw_errors[4],
@@ -93,14 +98,14 @@ def select_analogs(history: History) -> Analogs:
     best_errors = np.column_stack([best_errors, np.fmin.reduce(raw_errors[2], -1)])
     features = [
         *raw_errors,
-        history.encode_magnitude(compute_mean(np.abs(errors[..., -9:]))),
+        history.encode_magnitude(compute_mean(np.abs(errors[..., -min(spans[3], 9) :]))),
         *np.moveaxis(history.encode_difference(mean_errors), -1, 0),
         *np.concatenate(adjusted_errors),
-        history.encode_magnitude(compute_median(np.abs(errors))),
-        history.encode_difference(compute_mean(future) - compute_mean(recent)),
-        history.encode_magnitude(compute_mean(np.abs(np.diff(past)))),
-        history.encode_magnitude(compute_mean(np.abs(past[..., -day_steps:] - future))),
-        history.encode_magnitude(average_spans(np.abs(np.diff(past[..., -5:])), (4,))[..., 0]),
+        history.encode_magnitude(compute_median(np.abs(errors[..., day]))),
+        history.encode_difference(compute_mean(future) - compute_mean(recent[..., day])),
+        history.encode_magnitude(compute_mean(np.abs(past[..., day] - previous))),
+        history.encode_magnitude(compute_mean(np.abs(past[..., day] - future))),
+        history.encode_magnitude(compute_mean(np.abs(np.diff(past[..., -5:])))),
         *(np.arcsinh(factors[index] - 1) for index in (0, 2)),
         np.log(ages) - 1.5,
         ages / 14 - 1,
@@ -121,6 +126,20 @@ def select_analogs(history: History) -> Analogs:
     )
 
 
+@cache
+def _sample_lags(spans: tuple[int, ...]) -> tuple[Indexes, Floats]:
+    """Return a sample of the longest span's lags, then all of the next span's, both descending.
+
+    Also return [lag, span]: 1 where the lag counts for that span.
+    """
+    # A stride that is no whole number meets every phase of an hourly cycle.
+    sample = np.linspace(spans[4] - 1, 0, min(spans[4], _SAMPLE_COUNT)).round().astype(np.intp)
+    lags = np.concatenate([sample, np.arange(spans[3])[::-1]])
+    is_sampled = np.arange(len(lags))[:, None] < len(sample)
+    is_counted = (lags[:, None] < spans) & (is_sampled == (np.arange(len(spans)) == 4))
+    return lags, is_counted.astype(np.float32)
+
+
 def _find_neighbors(history: History) -> Indexes:
     """Return the columns whose preceding loads are closest to the newest ones."""
     loads, day_steps = history.past_loads, history.windows.day_steps
@@ -128,13 +147,22 @@ def _find_neighbors(history: History) -> Indexes:
     # Among equally close moments, prefer newer ones and those at a similar time of day.
     ages = (loads.shape[1] - 1 - np.arange(start, stop)) / day_steps
     penalties = 0.01 * ages + 0.3 * np.abs(np.sin(np.pi * ages))
+    group_count = max(-(-len(ages) // _GROUP_SIZE), NEIGHBOR_COUNT + 1)
+    padded = np.full((len(loads), _GROUP_SIZE * group_count), np.inf, np.float32)
     distances = history.units[:, None] * penalties.astype(np.float32)
     buffer = np.empty_like(distances)
+    # A gap differs from every load, and from a gap among the newest, by over _MAX_DIFFERENCE.
+    filled = fill_missing(loads, _GAP_LOAD)
+    newest = fill_missing(loads[:, : -len(_NEIGHBOR_LAG_WEIGHTS) - 1 : -1], -_GAP_LOAD)
     for lag, weight in enumerate(_NEIGHBOR_LAG_WEIGHTS):
-        newest = loads[:, -1 - lag, None]
-        np.subtract(loads[:, start - lag : stop - lag], newest, out=buffer)
-        np.fmin(np.abs(buffer, out=buffer), _MAX_DIFFERENCE, out=buffer)
+        np.subtract(filled[:, start - lag : stop - lag], newest[:, lag, None], out=buffer)
+        np.abs(buffer, out=buffer).clip(0, _MAX_DIFFERENCE, out=buffer)
         buffer *= weight
         distances += buffer
-    distances[np.isnan(loads[:, start:stop])] = np.inf
-    return start + np.argpartition(distances, NEIGHBOR_COUNT)[:, :NEIGHBOR_COUNT]
+    distances[np.isnan(loads[:, start:stop])] = np.finfo(np.float32).max
+    padded[:, : len(ages)] = distances
+    minimums = padded.reshape(len(loads), _GROUP_SIZE, group_count).min(1)
+    groups = np.argpartition(minimums, NEIGHBOR_COUNT)[:, :NEIGHBOR_COUNT, None]
+    members = (groups + group_count * np.arange(_GROUP_SIZE)).reshape(len(loads), -1)
+    closest = np.argpartition(take_columns(padded, members), NEIGHBOR_COUNT)[:, :NEIGHBOR_COUNT]
+    return start + take_columns(members, closest)

@@ -14,13 +14,17 @@ from meshfl.learning.arrays import Floats
 Change = tuple[ArrayLike, ArrayLike]
 
 
-def distort_episode(episode: Episode, is_short: bool, has_events: bool, is_coarse: bool) -> None:
+def distort_episode(
+    episode: Episode, is_short: bool, has_events: bool, is_coarse: bool, has_step: bool
+) -> None:
     """Shorten the history, inject one or two events, and imitate a meter that reports rarely."""
     random = episode.random
     if is_coarse and episode.day_steps in (48, 96):
         episode.repeat_count = episode.day_steps // int(episode.draw_choice(24, 24, 48))
     if is_short:
         _shorten_history(episode)
+    if has_step:
+        _inject_step(episode)
     if has_events:
         count = 1 + (random.random() < 0.25)
         # The order of _EVENT_SHARES lets a fault overwrite a change.
@@ -109,7 +113,20 @@ def _inject_lasting_change(episode: Episode) -> None:
     gain, offset = change = _draw_change(episode)
     # The first run of a schedule cannot be foreseen.
     min_steps = episode.day_steps * 0.7 if np.ndim(gain) or np.ndim(offset) else 0
-    age = episode.draw_age(max(min_steps, 1.5 * episode.repeat_count))
+    _begin_change(episode, change, episode.draw_age(max(min_steps, 1.5 * episode.repeat_count)))
+
+
+def _inject_step(episode: Episode) -> None:
+    """Change the level hours or days ago, which an irregular load takes that long to show."""
+    change = (_draw_factor if episode.random.random() < 0.75 else _draw_constant)(episode)
+    if episode.random.random() < 0.3:
+        _apply_change(episode.readings, change, episode.draw_ended_run(2, 100))
+    else:
+        _begin_change(episode, change, episode.draw_steps(6, 150))
+
+
+def _begin_change(episode: Episode, change: Change, age: int) -> None:
+    gain, offset = change
     age = min(-(-age // episode.repeat_count) * episode.repeat_count, episode.stop)
     columns = slice(episode.stop - max(age, 2 * episode.repeat_count), None)
     for loads in episode.readings, episode.true_loads:

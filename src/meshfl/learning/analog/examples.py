@@ -79,7 +79,9 @@ def draw_episodes(
     horizon: int,
     random: np.random.Generator,
     event_share: float,
+    step_share: float = 0,
 ) -> Episodes:
+    """`step_share` of the episodes get a step of the load, besides the events."""
     windows = cut_windows(batch, rows, origins, horizon)
     true_loads = windows.loads.copy()
     max_leads = np.minimum([2, 4, 4, max(horizon // 4, 4), horizon, horizon], horizon)
@@ -88,7 +90,10 @@ def draw_episodes(
     peak_factors = _measure_peaks(windows)
     has_reading = np.isfinite(true_loads[:, : windows.origin_column + 1]).any(1)
     shares = event_share * np.array([_SHORT_HISTORY_SHARE, 1, _COARSE_METER_SHARE])
-    draws = random.random((len(rows), 3)) < shares
+    draws = np.zeros((len(rows), 4), np.bool_)
+    draws[:, :3] = random.random((len(rows), 3)) < shares
+    if step_share:
+        draws[:, 3] = random.random(len(rows)) < step_share
     for row in np.flatnonzero(has_reading & draws.any(1)):
         episode = Episode(windows, int(row), true_loads[row], random)
         distort_episode(episode, *draws[row])

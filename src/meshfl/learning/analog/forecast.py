@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from meshfl.learning.analog.calibration import calibrate_means
 from meshfl.learning.analog.cluster_expert import (
     MODEL_SCORED_LEAD,
     MODEL_SCORED_STEPS,
@@ -11,7 +12,7 @@ from meshfl.learning.analog.cluster_expert import (
     select_model_forecasts,
 )
 from meshfl.learning.analog.inputs import Inputs, remove_model, select_leads, stage_inputs
-from meshfl.learning.analog.network import LOWER, apply_network
+from meshfl.learning.analog.network import LOWER, MEAN, apply_network
 from meshfl.learning.analog.parameters import load_pretrained_parameters
 from meshfl.learning.analog.windows import Indexes, Windows, count_history_columns, cut_windows
 from meshfl.learning.arrays import Floats
@@ -23,7 +24,7 @@ from meshfl.readings.series import SeriesBatch
 
 MODEL_ORIGIN_COUNT = MODEL_SCORED_STEPS + MODEL_SCORED_LEAD + 1
 # Larger chunks would exceed the processor's cache, and raise the peak memory of a node.
-_MAX_CHUNK_ROWS, _MAX_CHUNK_LEADS, _BLOCK_LEADS = 48, 800, 32
+_MAX_CHUNK_ROWS, _MAX_CHUNK_LEADS, _BLOCK_LEADS = 96, 800, 32
 _MAX_CLOCK_CHANGE_SECONDS = 7200
 
 
@@ -98,10 +99,11 @@ def _cut_past_windows(batch: SeriesBatch, rows: Indexes, origins: Indexes, horiz
 
 
 def _compute_loads(parameters: Parameters, inputs: Inputs) -> Floats:
-    blocks = [
-        apply_network(parameters, select_leads(inputs, slice(start, start + _BLOCK_LEADS)))[0]
-        for start in range(0, inputs.forms.shape[1], _BLOCK_LEADS)
-    ]
+    blocks = []
+    for start in range(0, inputs.forms.shape[1], _BLOCK_LEADS):
+        block = select_leads(inputs, slice(start, start + _BLOCK_LEADS))
+        blocks.append(apply_network(parameters, block)[0])
+        blocks[-1][..., MEAN] = calibrate_means(blocks[-1], block)
     # Readings that are all 0 or missing have no scale.
     scales = np.where(np.abs(inputs.scales) > MIN_SCALE_KW, inputs.scales, 0)
     loads = np.concatenate(blocks, 1) * scales[:, None, None]

@@ -24,6 +24,7 @@ from meshfl.learning.analog.lead_features import (
     describe_experts,
     describe_newest_loads,
 )
+from meshfl.learning.analog.levels import measure_levels
 from meshfl.learning.analog.pairs import build_forms, describe_pairs, select_pairs
 from meshfl.learning.analog.reductions import split_columns, stack_features
 from meshfl.learning.analog.windows import Indexes, Windows
@@ -50,12 +51,19 @@ class Inputs(NamedTuple):
     # [row], as in History.
     units: Floats
     scales: Floats
+    # The fields of Levels, which only the calibration reads.
+    estimates: Floats
+    recent_levels: Floats
+    level_features: Floats
+    deviations: Floats
+    drifts: Floats
+    maturities: Floats
 
 
 def select_leads(inputs: Inputs, leads: slice | Indexes) -> Inputs:
     """Indexes give copies, whose memory layout does not depend on the number of rows."""
     selected = {}
-    for name in "pair_features", "forms", "simple_experts", "lead_features":
+    for name in "pair_features", "forms", "simple_experts", "lead_features", "estimates":
         values = getattr(inputs, name)
         selected[name] = values[:, leads] if isinstance(leads, slice) else values.take(leads, 1)
     return inputs._replace(**selected)
@@ -78,6 +86,8 @@ def stage_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None)
     # The error state must not outlast a stage, since other code runs between two stages.
     with np.errstate(all="ignore"):
         history = compress_history(windows)
+    yield
+    with np.errstate(all="ignore"):
         regressions = fit_regressions(history, leads)
     yield
     with np.errstate(all="ignore"):
@@ -111,6 +121,7 @@ def _assemble_inputs(
         *split_columns(analogs.best_errors),
         *model_features,
     ]
+    levels = measure_levels(history, regressions, leads)
     return Inputs(
         analog_features=analogs.features,
         analog_weights=analogs.overlaps / (analogs.overlaps.sum(1, keepdims=True) + 0.1),
@@ -120,4 +131,5 @@ def _assemble_inputs(
         lead_features=stack_features(lead_features, leads.shape, 2),
         units=history.units,
         scales=history.scales,
+        **levels._asdict(),
     )

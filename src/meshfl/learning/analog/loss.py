@@ -43,8 +43,6 @@ def compute_gradients(
     losses, d_forecasts = _score_forecasts(forecasts, examples)
     weights = np.divide(np.ones_like(losses) if weights is None else weights, len(losses))
     names, stabilizers = names or PARAMETER_SHAPES, stabilizers or Stabilizers()
-    d_means = d_forecasts[..., MEAN]
-    d_means[d_means < 0] *= stabilizers.underestimate_factor
     return losses, backward(d_forecasts, weights, names, stabilizers)
 
 

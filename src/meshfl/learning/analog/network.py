@@ -41,8 +41,6 @@ class Stabilizers(NamedTuple):
     # Adds this multiple of the mean of -log(gate) to the loss. Without it, the first faulty
     # readings close most gates, and an expert behind a closed gate never learns.
     gate_penalty: float = 0.0
-    # Multiplies the gradient of a mean that is too low.
-    underestimate_factor: float = 1.0
 
 
 class _Heads(NamedTuple):
@@ -70,11 +68,11 @@ def apply_network(
     first_spreads = units * spreads[..., :1]
     differences = (experts[..., 1:] - experts[..., :1]) / first_spreads
     features = [np.arcsinh(differences), np.log(spreads), lead_states, heads.summary]
-    state, input_backward = _apply_layer(
+    state, input_backward = apply_layer(
         parameters, gradients, "input", np.concatenate(features, -1)
     )
-    state, hidden_backward = _apply_layer(parameters, gradients, "hidden", state)
-    controls, output_backward = _apply_layer(parameters, gradients, "output", state, is_linear=True)
+    state, hidden_backward = apply_layer(parameters, gradients, "hidden", state)
+    controls, output_backward = apply_layer(parameters, gradients, "output", state, is_linear=True)
     loads, mixture_backward = _mix_experts(controls, experts, heads.spreads[..., 0], units[..., 0])
 
     def backward(
@@ -88,7 +86,7 @@ def apply_network(
         d_first_spreads *= factors[..., 0]
         penalty = stabilizers.gate_penalty * float(weights.mean()) / controls.shape[1]
         for part in MEAN_GATES, MEDIAN_GATES:
-            gates = _compute_softmax(controls[..., part], -1)
+            gates = compute_softmax(controls[..., part], -1)
             d_controls[..., part] += penalty * (gates - 1 / gates.shape[-1])
         d_state = output_backward(d_controls)
         if not set(names) <= set(OUTPUT_LAYER):
@@ -108,7 +106,7 @@ def apply_network(
     return np.sinh(loads), backward
 
 
-def _apply_layer(
+def apply_layer(
     parameters: Parameters, gradients: Gradients, name: str, values: Floats, is_linear: bool = False
 ) -> tuple[Floats, Callable[[Floats], Floats]]:
     """Transform the last axis of `values`, and apply the activation unless `is_linear`."""
@@ -136,16 +134,16 @@ def _encode_inputs(
     parameters: Parameters, gradients: Gradients, inputs: Inputs
 ) -> tuple[Floats, Floats, Callable[[Floats, Floats], None]]:
     """Return the states of the leads, and those of the pairs: [row, lead, channel, analog]."""
-    embeddings, analog_backward = _apply_layer(
+    embeddings, analog_backward = apply_layer(
         parameters, gradients, "analog", inputs.analog_features.mT
     )
     # The mean over the analogs tells each one how well the others match the newest loads.
     context = inputs.analog_weights[:, None] @ embeddings
     features = [inputs.lead_features, context.repeat(inputs.lead_features.shape[1], 1)]
-    lead_states, lead_backward = _apply_layer(
+    lead_states, lead_backward = apply_layer(
         parameters, gradients, "lead", np.concatenate(features, -1)
     )
-    queries, query_backward = _apply_layer(
+    queries, query_backward = apply_layer(
         parameters, gradients, "query", lead_states, is_linear=True
     )
     pair_states = np.ascontiguousarray(parameters["pair"].T) @ inputs.pair_features
@@ -174,8 +172,8 @@ def _attend_to_analogs(
     head_logits = logits[:, :, :HEAD_COUNT] + _MISSING_LOGIT * inputs.pair_features[:, :, -1:]
     row_count, lead_count, _, analog_count = logits.shape
     # [row, lead, pair of heads, adjusted or unchanged, analog]
-    weights = _compute_softmax(head_logits, -1).reshape(row_count, lead_count, -1, 2, analog_count)
-    form_weights = _compute_softmax(logits[:, :, HEAD_COUNT:], -2)
+    weights = compute_softmax(head_logits, -1).reshape(row_count, lead_count, -1, 2, analog_count)
+    form_weights = compute_softmax(logits[:, :, HEAD_COUNT:], -2)
     adjusted = np.einsum("rlfa,rlfa->rla", form_weights, inputs.forms)
     values = np.stack([adjusted, inputs.forms[:, :, 0]], 2)
     means = np.vecdot(weights[:, :, :-1], values[:, :, None])
@@ -207,7 +205,7 @@ def _attend_to_analogs(
         # Appending the first head's weights lets one product also propagate the summary.
         d_logits = np.concatenate(
             [
-                _propagate_softmax(weights, d_weights).reshape(head_logits.shape),
+                propagate_softmax(weights, d_weights).reshape(head_logits.shape),
                 d_forms,
                 weights[:, :, :1, 0],
             ],
@@ -225,7 +223,7 @@ def _mix_experts(
     controls: Floats, experts: Floats, spreads: Floats, units: Floats
 ) -> tuple[Floats, Callable[[Floats], tuple[Floats, Floats, Floats]]]:
     """Return the compressed outputs, [row, lead, output], from the results of the output layer."""
-    gates = _compute_softmax(controls[..., MEDIAN_GATES], -1)
+    gates = compute_softmax(controls[..., MEDIAN_GATES], -1)
     center = np.vecdot(gates, experts)
     deviations = experts - center[..., None]
     width = np.tanh(np.vecdot(gates, np.abs(deviations)) + spreads / 2 + units / 20)
@@ -237,7 +235,7 @@ def _mix_experts(
     loads = width[..., None] * shifts
     loads[..., MEDIAN] += center
     loads[..., LOWER:] += loads[..., MEDIAN, None]
-    mean_gates = _compute_softmax(controls[..., MEAN_GATES], -1)
+    mean_gates = compute_softmax(controls[..., MEAN_GATES], -1)
     # Indexing would give a memory layout, and so a rounding, that depends on the number of rows.
     mean_experts = np.concatenate([loads[..., MEDIAN, None], experts.take(MEAN_EXPERTS, -1)], -1)
     loads[..., MEAN] += np.vecdot(mean_gates, mean_experts)
@@ -245,7 +243,7 @@ def _mix_experts(
     def backward(d_loads: Floats) -> tuple[Floats, Floats, Floats]:
         d_controls = np.empty_like(controls)
         d_mean = d_loads[..., MEAN, None]
-        d_controls[..., MEAN_GATES] = _propagate_softmax(mean_gates, d_mean * mean_experts)
+        d_controls[..., MEAN_GATES] = propagate_softmax(mean_gates, d_mean * mean_experts)
         d_mean_experts = d_mean * mean_gates
         d_loads[..., MEDIAN] += d_loads[..., LOWER] + d_loads[..., UPPER] + d_mean_experts[..., 0]
         slopes = np.full_like(shifts, 2 / _MAX_LOG_WIDTH)
@@ -255,7 +253,7 @@ def _mix_experts(
         d_deviations = d_width * gates * np.sign(deviations)
         d_center = d_loads[..., MEDIAN, None] - d_deviations.sum(-1, keepdims=True)
         d_gates = d_center * deviations + d_width * np.abs(deviations)
-        d_controls[..., MEDIAN_GATES] = _propagate_softmax(gates, d_gates)
+        d_controls[..., MEDIAN_GATES] = propagate_softmax(gates, d_gates)
         d_experts = d_deviations + d_center * gates
         d_experts[..., MEAN_EXPERTS] += d_mean_experts[..., 1:]
         return d_controls, d_experts, d_width[..., 0] / 2
@@ -263,15 +261,15 @@ def _mix_experts(
     return loads, backward
 
 
-def _compute_softmax(logits: Floats, axis: int) -> Floats:
+def compute_softmax(logits: Floats, axis: int) -> Floats:
     weights = logits - logits.max(axis, keepdims=True)
-    np.exp(np.maximum(weights, _MIN_LOGIT, out=weights), out=weights)
+    np.exp(weights.clip(_MIN_LOGIT, 0, out=weights), out=weights)
     ones = np.ones(weights.shape[axis], weights.dtype)
     weights /= np.expand_dims(weights @ ones if axis == -1 else ones @ weights, axis)
     return np.asarray(weights)
 
 
-def _propagate_softmax(weights: Floats, d_weights: Floats) -> Floats:
+def propagate_softmax(weights: Floats, d_weights: Floats) -> Floats:
     """Return the gradient of the logits of a softmax over the last axis."""
     return np.asarray(weights * (d_weights - np.vecdot(weights, d_weights)[..., None]))
 

@@ -9,6 +9,12 @@ _MOMENTUM = 0.95
 _SQUARE_DECAY = 0.99
 _WEIGHT_DECAY = 0.03
 _BIAS_RATE_FACTOR = 0.3
+_WARMUP_STEPS = 20
+
+
+def schedule_rate(step: int, step_count: int) -> float:
+    """Return the share of the learning rate at `step`, from 1: a warmup, then a linear decay."""
+    return min(step / _WARMUP_STEPS, 1.005 - step / step_count)
 
 
 class Optimizer:

@@ -1,5 +1,6 @@
 """The network's tensors: NAME is a matrix [input, output], and NAME_bias is added to its result."""
 
+from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 
@@ -47,8 +48,12 @@ OUTPUT_LAYER = "output", "output_bias"
 
 @cache
 def load_pretrained_parameters() -> Parameters:
-    tensors = safetensors.numpy.load_file(PRETRAINED_PATH)
-    parameters = {name: tensors[name].astype(np.float32) for name in PARAMETER_SHAPES}
+    return read_parameters(PRETRAINED_PATH, PARAMETER_SHAPES)
+
+
+def read_parameters(path: Path, names: Iterable[str]) -> Parameters:
+    tensors = safetensors.numpy.load_file(path)
+    parameters = {name: tensors[name].astype(np.float32) for name in names}
     for tensor in parameters.values():
         tensor.flags.writeable = False
     return parameters

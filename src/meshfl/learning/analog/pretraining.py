@@ -19,7 +19,7 @@ from threadpoolctl import threadpool_limits
 from meshfl.learning.analog.examples import Examples, concatenate_examples, select_examples
 from meshfl.learning.analog.loss import compute_gradients
 from meshfl.learning.analog.network import Stabilizers
-from meshfl.learning.analog.optimizer import Optimizer
+from meshfl.learning.analog.optimizer import Optimizer, schedule_rate
 from meshfl.learning.analog.parameters import draw_initial_parameters, save_parameters
 from meshfl.learning.analog.pretraining_data import GROUP_EXAMPLE_COUNT, generate_examples
 from meshfl.learning.codec import Parameters
@@ -30,7 +30,6 @@ _WORKER_BATCH_SIZE = 48
 # A worker holds this many groups (6 MB each), and uses each example _EPOCH_COUNT times.
 _POOL_GROUP_COUNT, _EPOCH_COUNT = 100, 6
 _LEARNING_RATE = 0.005
-_WARMUP_STEPS = 20
 
 
 def pretrain_parameters(step_count: int, worker_count: int, seed: int) -> Parameters:
@@ -47,7 +46,7 @@ def pretrain_parameters(step_count: int, worker_count: int, seed: int) -> Parame
         for connection in connections:
             connection.send_bytes(flatten_parameters(optimizer.parameters).data)
         results = np.mean([np.frombuffer(c.recv_bytes(), np.float32) for c in connections], axis=0)
-        rate = _LEARNING_RATE * min(step / _WARMUP_STEPS, 1.005 - step / step_count)
+        rate = _LEARNING_RATE * schedule_rate(step, step_count)
         optimizer.apply_gradients(unflatten_parameters(results[1:], optimizer.parameters), rate)
         losses.append(results[0])
         if step % max(step_count // 20, 1) == 0:

@@ -38,9 +38,14 @@ _MODEL_SHARE = 0.7
 _MODEL_ROUND_COUNT = 2
 
 
-def generate_examples(random: np.random.Generator) -> Examples:
-    """Return GROUP_EXAMPLE_COUNT examples from one new group of series."""
-    batch = _generate_batch(random)
+def generate_examples(
+    random: np.random.Generator, is_irregular: bool = False, step_share: float = 0
+) -> Examples:
+    """Return GROUP_EXAMPLE_COUNT examples from one new group of series.
+
+    The options are those of generate_group and draw_episodes.
+    """
+    batch = _generate_batch(random, is_irregular)
     day_steps, step_count = DAY_SECONDS // batch.step_seconds, batch.values.shape[1]
     horizons = max(day_steps // 6, 2), day_steps, 2 * day_steps
     horizon = int(random.choice(horizons, p=[0.25, 0.6, 0.15]))
@@ -55,7 +60,7 @@ def generate_examples(random: np.random.Generator) -> Examples:
     parts = []
     for origin in random.integers(first_origin, step_count - 2 * day_steps, _ORIGIN_COUNT):
         rows, origins = np.arange(_SERIES_COUNT), np.full(_SERIES_COUNT, origin)
-        episodes = draw_episodes(batch, rows, origins, horizon, random, _EVENT_SHARE)
+        episodes = draw_episodes(batch, rows, origins, horizon, random, _EVENT_SHARE, step_share)
         episodes.windows.loads[:] = round_readings(episodes.windows.loads)
         forecasts = None
         if predict_model:
@@ -66,13 +71,13 @@ def generate_examples(random: np.random.Generator) -> Examples:
     return concatenate_examples(parts)
 
 
-def _generate_batch(random: np.random.Generator) -> SeriesBatch:
+def _generate_batch(random: np.random.Generator, is_irregular: bool) -> SeriesBatch:
     day_steps = int(random.choice(list(_DAY_STEP_SHARES), p=list(_DAY_STEP_SHARES.values())))
     day_count = count_history_columns(day_steps) // day_steps + _ORIGIN_DAYS + 2
     first_day, holidays = int(random.integers(*_FIRST_DAYS)), str(random.choice(_HOLIDAY_REGIONS))
     days = build_calendar(first_day, day_count, DAY_SECONDS, "UTC", holidays)
     weekdays, is_rest_day = days.weekdays[:day_count], days.day_types[:day_count] > 0
-    loads = generate_group(random, _SERIES_COUNT, day_steps, weekdays, is_rest_day)
+    loads = generate_group(random, _SERIES_COUNT, day_steps, weekdays, is_rest_day, is_irregular)
     return SeriesBatch(loads, first_day * day_steps, DAY_SECONDS // day_steps, "UTC", holidays)
 
 

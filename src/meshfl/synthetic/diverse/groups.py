@@ -19,14 +19,19 @@ def generate_group(
     day_steps: int,
     weekdays: NDArray[np.int64],
     is_rest_day: NDArray[np.bool_],
+    is_irregular: bool = False,
 ) -> NDArray[np.float32]:
-    """Return [series, step] for the days in `weekdays`. `day_steps` under 24 must divide 24."""
+    """Return [series, step] for the days in `weekdays`. `day_steps` under 24 must divide 24.
+
+    With `is_irregular`, the family is one whose mean lies above its median.
+    """
     if random.random() < 0.08:
         # The fleet's settings name the wrong weekend.
         shift = random.choice([-1, 1, 2])
         weekdays, is_rest_day = np.roll(weekdays, shift), np.roll(is_rest_day, shift)
     region = Region(random, max(day_steps, _MIN_DAY_STEPS), weekdays, is_rest_day)
-    generators, shares = zip(*_FAMILY_SHARES.items(), strict=True)
+    families = _IRREGULAR_SHARES if is_irregular else _FAMILY_SHARES
+    generators, shares = zip(*families.items(), strict=True)
     loads = generators[random.choice(len(shares), p=shares)](region, series_count)
     loads = loads.reshape(series_count, len(weekdays) * day_steps, -1).mean(-1)
     for series in loads:
@@ -110,6 +115,10 @@ def _generate_intermittent_loads(region: Region, count: int) -> Values:
     return np.array([sites.generate_intermittent_load(region) for _ in range(count)])
 
 
+def _generate_skewed_loads(region: Region, count: int) -> Values:
+    return np.array([sites.generate_skewed_load(region) for _ in range(count)])
+
+
 _FAMILY_SHARES: dict[Callable[[Region, int], Values], float] = {
     _generate_households: 0.24,
     _sum_households: 0.12,
@@ -119,4 +128,10 @@ _FAMILY_SHARES: dict[Callable[[Region, int], Values], float] = {
     _generate_patterns: 0.17,
     _generate_single_loads: 0.07,
     _generate_intermittent_loads: 0.05,
+}
+_IRREGULAR_SHARES: dict[Callable[[Region, int], Values], float] = {
+    _generate_households: 0.45,
+    _sum_households: 0.1,
+    _generate_skewed_loads: 0.35,
+    _generate_intermittent_loads: 0.1,
 }

@@ -143,6 +143,23 @@ def add_noise(region: Region, pattern: Values) -> Values:
     )
 
 
+def generate_skewed_load(region: Region) -> Values:
+    """Return a daily pattern times skewed noise, or a base load with appliances at random times."""
+    random = region.random
+    pattern = generate_pattern(region) + region.draw_size(0.1, 3)
+    pattern *= np.exp(-random.uniform(0, 0.25) * region.draw_lagged_temperatures())
+    if region.draw_flag(0.35):
+        return np.asarray(pattern * random.gamma(region.draw_size(0.5, 6), 1, region.step_count))
+    hours = region.draw_size(0.1, 2)
+    rates = pattern / pattern.mean() * region.draw_size(0.03, 0.6) * region.step_hours / hours
+    steps = np.arange(region.step_count).repeat(random.poisson(rates))
+    starts = region.step_hours * (steps + region.draw_flag(0.7) * random.random(len(steps)))
+    durations, powers = (random.lognormal(0, random.uniform(0, 0.8), len(steps)) for _ in range(2))
+    noise = region.draw_size(0.03, 0.4) * region.draw_noise(region.draw_size(0.05, 2))
+    base = region.draw_size(0.02, 0.7) * np.exp(noise)
+    return np.asarray(base + region.integrate_pulses(starts, hours * durations, powers))
+
+
 def generate_intermittent_load(region: Region) -> Values:
     """Return a load that is idle most of the time, and whose next run cannot be foreseen."""
     if region.draw_flag(0.35):

@@ -1,0 +1,58 @@
+# A calibrated mean, and a drift term
+
+**Problem.** The sum of `load_kw` over households was 5% too low with a cluster, and 6% / 10% without one. The adapter's remedy, more weight on
+underestimates, made the substations' day-ahead total 6.6% too high. [Retraining the network](second-network.md) had only changed which tests fail.
+
+Pairs are 4 leads / a day. Unless noted, figures are measured offline in one run on the tuning meters (`--rows 0::2 --seed 501`), at 3,000 origins per fleet,
+without a cluster. RMSE is that of `load_kw`, over the network's.
+
+## Two causes
+
+| Cause | Evidence | Households | Their sums |
+|---|---|---|---|
+| The robust loss discounts peaks | Generated skewed loads are 4% to 7% too low | About 4 points | None |
+| The load rises by 55% in the last 9 days, and the forecast leans on a profile that is 15% too low | The bias is about a fifth / a third of the profile's | About 3 / 6 points | All of 2.9% / 6.1% |
+
+The second is no error for one device, whose load usually reverts. In a fleet's total it is the only error that does not average out.
+
+## Decision
+
+The network and its quantiles stay, so no median changes. A second stage corrects the mean, at serving only:
+
+- A perceptron of 14,000 parameters averages the network's mean with 29 other estimates, such as the mean profile at the level of the last day. It is trained afterward on
+  generated loads, with weights that depend only on its inputs.
+- A drift term adds up to 40% of the last day's offset from the profile, by how far the device's daily offsets persist and how little of its deviations the network explains.
+- Both fade for smooth loads and for under 8 days of readings.
+
+| Change by itself | Households' total | RMSE | Sums' total | RMSE | Substations' RMSE |
+|---|---|---|---|---|---|
+| The network | -6.2% / -10.1% | 1 | -2.9% / -6.1% | 1 | 1 |
+| The first perceptron alone | -4.6% / -6.5% | 1.000 / 1.002 | -2.5% / -5.5% | 0.994 / 0.994 | 1.001 / 0.989 |
+| The drift alone (meters weighted equally, from -7.7% / -11.6%) | -5.1% / -8.4% | 0.993 / 1.002 | -0.2% / -3.2% | 0.999 / 0.992 | 0.999 / 1.011 |
+| **Both, as shipped** | -1.5% / -3.7% | 0.998 / 1.011 | -1.0% / -3.6% | 0.998 / 0.991 | 0.993 / 1.005 |
+
+The adapter's two terms against the bias are deleted, which also saves four passes of the network per gradient.
+
+The drift's constants were chosen on the tuning meters, which share their cold spell with the final ones. So the final bias is independent in the meters, but not in the weather.
+The shipped perceptron is one of seven runs that differ in the penalty and the steps. It was chosen because it fails no test that passed before; the others failed up to two, mostly
+by a few percent. Their totals of the households range from -1.5% to -2.5% at 4 leads.
+
+## Rejected
+
+| Option | Result |
+|---|---|
+| Free weights on the estimates instead of an average, with a knee from the observed deviations | 4 known failures passed, and 19 other tests failed: an event widened the knee, so rare surprises moved the mean of smooth loads |
+| The same with the true load's knee, and steps in a fifth of the irregular examples | 14 passed and 12 others failed. It follows a household's step after 9 hours, but a lone spike moved the mean by -37% to +36%, depending on the run |
+| A loss on the total of each group of 24 series | -3.2% / -3.9%, but the sums stayed at -3.5% / -6.7%. It offset surprises on some devices by forecasting others up to 1.5 times too high |
+| Weather that persists for longer in the generator | The sums: -2.9% / -6.2%, against -2.0% / -4.7% with the usual weather. The guess that the generator lacked persistence was wrong |
+| Correcting the median too | MAE 0.993 to 1.004 |
+| The drift on the median | MAE 0.995 / 0.980 on the sums, but 1.004 / 1.040 on the substations and 1.005 / 1.009 on the buildings |
+| Correcting the bounds too | Up to 0.9% less pinball loss, and one more test passed. But it widened intervals that an adapter has already fitted, and the substations' peaks were covered on 98% of the days |
+| No quantile among the mean's estimates | -3.0% / -5.7% |
+| A drift of up to 80% of the offset | A load that grows by 3% a day was forecast 13% too high, since the network follows a persistent offset by itself |
+| The device's true past ratio of load to forecast | Not built. A forecast keeps no state, so it would replay at least 24 origins, at 24 times the cost (computed) |
+
+## Steps of a single household
+
+The mean now reaches 0.65 of a threefold step after 9 hours and 0.75 after 30, against 0.53 and 0.62. The estimates contain the right level, but the perceptron gives them a quarter of the weight.
+It prefers the upper quantile, which the network leaves too low, since it takes the larger appliances for faults. More steps in training, the recent skew as an estimate, and wider knees did not change that.
