@@ -220,10 +220,16 @@ def test_a_rotation_keeps_all_links_and_the_remote_api(create_fleet):
     fleet.start_all()
     state = copy_state(fleet)
     lost_counts = [fleet.read_log(node).count("is down") for node in range(3)]
-    assert run_rotate(fleet, state).exit_code == 0
-    wait_for_retirement(fleet, state, range(3))
-    with pytest.raises(NodeError, match="certificate"):
-        fleet.get_client(0).get_fleet()
+    old_states = []
+    for number in range(2):
+        old_states.append(copy_operator(state, f"old-{number}"))
+        assert run_rotate(fleet, state).exit_code == 0
+        wait_for_retirement(fleet, state, range(3))
+    # A client with any earlier ca.crt still connects, and an outdated copy is told why it fails.
+    for old_state in old_states:
+        assert run_command("status", "--state", old_state, *select_gateway(fleet)).exit_code == 0
+        with pytest.raises(InputError, match="lacks the key"):
+            run_device_command(old_state, "revoke", fleet.get_device_id(1), *select_gateway(fleet))
     shutil.copy(state / "ca.crt", fleet.state)
     fleet.wait_for_new_version(0, 1, 2)
     assert [fleet.read_log(node).count("is down") for node in range(3)] == lost_counts

@@ -136,6 +136,7 @@ class Credentials:
             self.accept_context = self._build_mutual_context(ssl.PROTOCOL_TLS_SERVER)
             self.accept_context.num_tickets = 0
             self.api_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            self._load_trust_anchors(self.api_context)
             self._load_chain(self.api_context)
             self.certificate = self._verify_own_certificate()
         except (OSError, ValueError, InputError) as error:
@@ -238,7 +239,7 @@ class Credentials:
 
     def _load_authorities(self, history: AuthorityHistory) -> None:
         self.authorities = history
-        for context in (self.dial_context, self.accept_context):
+        for context in (self.dial_context, self.accept_context, self.api_context):
             self._load_trust_anchors(context)
         self._run_callbacks()
         counts = history.newest_number, history.retirement.count
@@ -249,7 +250,7 @@ class Credentials:
             callback()
 
     def _load_trust_anchors(self, context: ssl.SSLContext) -> None:
-        """OpenSSL sends these along, so a peer that has missed a rotation can verify this node.
+        """OpenSSL sends these along, so whoever has an earlier ca.crt can verify this node.
 
         It cannot remove one, so the transport refuses the certificates of a retired authority.
         """
