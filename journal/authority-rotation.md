@@ -29,6 +29,13 @@ The introduction is followed at once by a change of the new key. Without that, a
   retired is unsafe, since the old key can sign an intermediate. The check now looks for a current authority on the path that OpenSSL has verified.
 - **That a holder makes any unconfirmed node safe to leave behind.** If the nodes' directories are read-only, every node has a holder, and the retirement would end all links. A node that answers with an error now delays it.
 - **That a node's neighbors know it.** An enrolled node brings its own body, so before its first start nobody would hold its certificate. A node now holds one for any device outside the roster.
+- **That the gateway's check for a conflict keeps two copies from rotating.** It sees only its own neighbors. Two commands that started together at two gateways of 8 `dtls`
+  nodes left 4 nodes with each key, in the first try and without a cut. No node can drop an authority, so each pole of one half needed a visit. An epoch now commits a
+  reservation first, which is an ordinary directive and can be discarded. Rejected without a trial: a key derived from the old one (whoever has that could derive it too),
+  a check for a quorum alone (both gateways had one), and a withdrawal signed by the losing key (a node could no longer verify its stored changes).
+- **That clients can get the new `ca.crt` afterwards.** A node's API presents its new certificate as soon as it arrives, which is weeks before the end on a large radio fleet.
+  Each client that had loaded the old file failed from then on, the metering software included, and an outdated copy of the state directory reported a revocation as merely
+  unpublished. The API now sends the endorsements. Failing gave no protection, since such a client trusts the old key either way.
 
 ## Results
 

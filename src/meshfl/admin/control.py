@@ -29,6 +29,7 @@ from meshfl.protocol.policy import (
     Activate,
     Directive,
     Policy,
+    ReserveRotation,
     Rollback,
     SetFrozen,
     SetSettings,
@@ -42,6 +43,7 @@ from meshfl.readings.identifiers import resolve_identifiers
 if TYPE_CHECKING:
     from meshfl.admin.publishing import FleetChange
     from meshfl.admin.registry import Registry
+    from meshfl.node.authorities import AuthorityHistory
 
 POLL_SECONDS = 0.2
 _REFUSAL_REASONS = {
@@ -216,6 +218,32 @@ def start_fleet(
         return StartFleet(installed.serialize())
 
     return _issue_directive(Path(state_directory), build_directive, names=region_ids, **arguments)
+
+
+def reserve_rotation(
+    state_directory: Path, history: "AuthorityHistory", **arguments: Unpack[ControlArguments]
+) -> FleetInfo | None:
+    """Return an epoch after which no other copy introduces a successor instead of `history`'s."""
+    from meshfl.node.credentials import hash_certificate
+
+    own = ReserveRotation(history.newest_number, hash_certificate(history.certificates[-1]))
+
+    def build_directive(_: FleetInfo, registry: "Registry") -> Directive | None:
+        if history.successors[-1] in (c.successor for c in registry.list_authority_changes()):
+            return None
+        signed = (linked.directive for linked in registry.build_change_log().directives.values())
+        reservations = (item for item in signed if isinstance(item, ReserveRotation))
+        if (
+            next((r for r in reservations if r.authority_number == own.authority_number), own)
+            != own
+        ):
+            raise InputError(
+                "another copy of the state directory has started a rotation; complete it in that "
+                "copy, or pass --only-copy if that copy is lost"
+            )
+        return own
+
+    return _issue_directive(state_directory, build_directive, **arguments)
 
 
 def _select_cluster_region(

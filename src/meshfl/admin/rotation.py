@@ -3,11 +3,13 @@
 Each step follows from the operator's files and can be repeated, so any interruption is resumed:
 
 1. Store the successor's key beside the present one.
-2. In each region, the present key introduces the successor, which confirms that. From then on,
+2. Have an epoch of the first region commit a reservation. No node can undo step 3, so two copies
+   of the state directory must not both reach it.
+3. In each region, the present key introduces the successor, which confirms that. From then on,
    only the successor signs, and the nodes accept certificates of both.
-3. Deliver a new certificate to each node; see meshfl.admin.renewal_delivery.
-4. In each region, the successor retires its predecessor.
-5. Delete the former key, which marks the rotation as complete.
+4. Deliver a new certificate to each node; see meshfl.admin.renewal_delivery.
+5. In each region, the successor retires its predecessor.
+6. Delete the former key, which marks the rotation as complete.
 """
 
 import time
@@ -18,12 +20,14 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS, Authority, encode_private_key
+from meshfl.admin.control import reserve_rotation
 from meshfl.admin.life_cycle import issue_change, list_nodes_with_revoked_keys, renew_certificates
-from meshfl.admin.publishing import FleetChange
+from meshfl.admin.publishing import ChangeConflictError, FleetChange
 from meshfl.admin.regional_changes import RegionalChanges, open_regional_changes
 from meshfl.admin.registry import (
     AUTHORITY_KEY_FILE,
     OperatorState,
+    list_region_names,
     lock_operator_directory,
     read_authorities,
     select_authority,
@@ -54,8 +58,33 @@ def create_successor(state_directory: Path, urls: Sequence[str]) -> None:
             _write_history(state_directory, successor.history)
 
 
+def reserve_successor(state_directory: Path, urls: Sequence[str], wait_seconds: float) -> None:
+    """Run step 2, unless the successor has been introduced."""
+    if not is_rotating(state_directory):
+        return
+    history = read_authorities(state_directory)[0].history
+    region = list_region_names(state_directory)[0] or None
+    try:
+        fleet = reserve_rotation(
+            state_directory, history, urls=urls, wait_seconds=wait_seconds, region=region
+        )
+    except ChangeConflictError:
+        raise MeshflError(
+            "another copy of the state directory has signed a conflicting change, so the rotation "
+            "has not advanced; run `meshfl device publish --keep local` in the copy that is right, "
+            "and rotate only from that one"
+        ) from None
+    if fleet is None:
+        label = f" of the {describe_regions([region])}" if region else ""
+        raise MeshflError(
+            f"no epoch{label} has committed the rotation's reservation within {wait_seconds:g} s, "
+            "so the old key still signs; repeat the command once there is a quorum, or pass "
+            "--only-copy if no other copy of the state directory has started a rotation"
+        )
+
+
 def introduce_successor(state_directory: Path, urls: Sequence[str]) -> list[FleetChange]:
-    """Run step 2, and queue the certificates. Return each region with its gateways."""
+    """Run step 3, and queue the certificates. Return each region with its gateways."""
     with open_regional_changes(state_directory, urls) as changes:
         history = read_authorities(state_directory)[0].history
         if not history.successors:
@@ -79,7 +108,7 @@ def introduce_successor(state_directory: Path, urls: Sequence[str]) -> list[Flee
 
 
 def retire_predecessor(state_directory: Path, urls: Sequence[str], successor_number: int) -> None:
-    """Run steps 4 and 5."""
+    """Run steps 5 and 6."""
     with open_regional_changes(state_directory, urls) as changes:
         authority, states = read_authorities(state_directory)[0], _open_reached_regions(changes)
         if authority.history.newest_number != successor_number:

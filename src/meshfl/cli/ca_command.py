@@ -4,6 +4,8 @@ from typing import Annotated
 
 import typer
 
+from meshfl.admin.settings import DEFAULT_WAIT_SECONDS
+from meshfl.cli.fleet_command import WaitOption
 from meshfl.cli.operator_options import StateOption, UrlOption
 from meshfl.cli.renew_command import collect_outcomes, report_outcomes
 
@@ -20,7 +22,15 @@ def run_rotate(
         bool,
         typer.Option("--force", help="Retire the old key even if that cuts some nodes off."),
     ] = False,
+    is_only_copy: Annotated[
+        bool,
+        typer.Option(
+            "--only-copy",
+            help="Start without a quorum. No other copy of the state directory may be rotating.",
+        ),
+    ] = False,
     urls: UrlOption = None,
+    wait_seconds: WaitOption = DEFAULT_WAIT_SECONDS,
 ) -> None:
     """Move the running fleet to a new authority, and retire the old key.
 
@@ -31,6 +41,8 @@ def run_rotate(
 
     if not is_resumed:
         rotation.create_successor(state, urls or ())
+    if not is_only_copy:
+        rotation.reserve_successor(state, urls or (), wait_seconds)
     regions = rotation.introduce_successor(state, urls or ())
     print(f"The new key signs from now on. Back up {state / 'operator'} and {state / 'ca.crt'}.")
     # A node may have got its certificate before the change, or from a neighbor by now.

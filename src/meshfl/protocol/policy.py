@@ -86,6 +86,14 @@ class Activate(Struct, frozen=True, tag="activate"):
     level: int
 
 
+class ReserveRotation(Struct, frozen=True, tag="reserve_rotation"):
+    """Only the first of a chain's reservations for an authority's number may be introduced."""
+
+    authority_number: int
+    # Identifies the certificate of that authority.
+    certificate_hash: str
+
+
 class UnknownDirective(Struct, frozen=True, tag="unknown"):
     """Stands for a signed change that only a later release can decode. No one signs this."""
 
@@ -98,6 +106,7 @@ Directive = (
     | Rollback
     | ResolveConflict
     | Activate
+    | ReserveRotation
     | UnknownDirective
 )
 

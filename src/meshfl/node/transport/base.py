@@ -232,13 +232,13 @@ class Transport(ABC):
             raise ProtocolError(f"{certificate.name} answered at the address of {dialed_name}")
         if certificate.name == self._config.name:
             raise ProtocolError("the peer has this node's own name")
+        if self._changes.is_revoked(certificate):
+            self._revoked_peer_times[certificate.name] = time.monotonic()
+            raise ProtocolError(f"the certificate of {certificate.name} is revoked")
         if self._credentials.is_retired(certificate):
             raise ProtocolError(
                 f"the certificate of {certificate.name} is from a retired authority"
             )
-        if self._changes.is_revoked(certificate):
-            self._revoked_peer_times[certificate.name] = time.monotonic()
-            raise ProtocolError(f"the certificate of {certificate.name} is revoked")
         if certificate.is_expired:
             raise ProtocolError(f"the certificate of {certificate.name} has expired")
 

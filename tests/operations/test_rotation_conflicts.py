@@ -1,0 +1,117 @@
+"""`meshfl ca rotate` with a second copy of the state directory, and with revoked nodes."""
+
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
+
+import pytest
+
+from meshfl.admin import rotation
+from meshfl.errors import InputError, MeshflError
+from meshfl.launcher.fault_commands import BlockPeers
+from meshfl.node.authority_files import read_history
+from tests.operations.test_change_conflicts import copy_state, run_device_command
+from tests.operations.test_renewal import wait_for_absence
+from tests.operations.test_rotation import (
+    copy_operator,
+    run_rotate,
+    select_gateway,
+    wait_for_retirement,
+)
+from tests.support.commands import run_command
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def fleet(create_fleet):
+    fleet = create_fleet(5, 5, "uniform", "dtls")
+    fleet.start_all()
+    return fleet
+
+
+def count_successors(fleet):
+    return [read_history(fleet.get_directory(node)).newest_number for node in range(5)]
+
+
+def test_only_the_side_of_a_cut_with_a_quorum_rotates(fleet):
+    state = copy_state(fleet)
+    other_state = copy_operator(state, "other")
+    names = [f"node-{node}" for node in range(4)]
+    fleet.send_command(4, BlockPeers(names, names))
+    other_command = "ca", "rotate", "--state", other_state, *select_gateway(fleet, 4)
+    with pytest.raises(MeshflError, match="the old key still signs"):
+        run_command(*other_command, "--wait", 2)
+    assert count_successors(fleet) == [0] * 5
+    wait_for_absence(fleet, 1)
+    assert "4 of 5" in run_rotate(fleet, state).output
+
+    fleet.send_command(4, BlockPeers([], []))
+    wait_until(lambda: count_successors(fleet) == [1] * 5)
+    with pytest.raises(InputError, match="lacks the key"):
+        run_command(*other_command)
+    run_device_command(state, "publish", "--keep", "local", *select_gateway(fleet))
+    wait_for_retirement(fleet, state, range(5))
+    fleet.wait_for_new_version(*range(5))
+    fleet.check_histories()
+
+
+def test_of_two_simultaneous_reservations_one_is_committed(fleet):
+    states = [state := copy_state(fleet), copy_operator(state, "other")]
+    barrier = Barrier(2)
+
+    def reserve_successor(state, node):
+        urls = [fleet.get_entry(node).api_url]
+        rotation.create_successor(state, urls)
+        barrier.wait()
+        rotation.reserve_successor(state, urls, wait_seconds=30)
+
+    with ThreadPoolExecutor(2) as executor:
+        futures = [
+            executor.submit(reserve_successor, *item) for item in zip(states, (0, 4), strict=True)
+        ]
+    (error,) = filter(None, (future.exception() for future in futures))
+    assert isinstance(error, MeshflError) and "another copy" in str(error)
+    assert count_successors(fleet) == [0] * 5
+
+
+def test_the_reservation_of_a_lost_copy_needs_only_copy(fleet):
+    state, urls = copy_state(fleet), [fleet.get_entry(0).api_url]
+    lost_state = copy_operator(state, "lost")
+    rotation.create_successor(lost_state, urls)
+    rotation.reserve_successor(lost_state, urls, wait_seconds=30)
+    with pytest.raises(InputError, match="--only-copy if that copy is lost"):
+        run_rotate(fleet, state)
+    assert count_successors(fleet) == [0] * 5
+    assert run_rotate(fleet, state, "--only-copy").exit_code == 0
+    wait_for_retirement(fleet, state, range(5))
+
+
+@pytest.mark.parametrize(
+    "has_holder",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="The revoked node ends the handshake before it names itself"
+            ),
+        ),
+    ],
+)
+def test_the_health_names_a_revoked_node_that_missed_a_rotation(fleet, has_holder):
+    state, device_id = copy_state(fleet), fleet.get_device_id(4)
+    fleet.kill_nodes(4)
+    run_device_command(state, "revoke", device_id, *select_gateway(fleet))
+    fleet.wait_for_new_version(0, 1, 2, 3)
+    # A session that outlasts the revocation would be refused as such.
+    fleet.kill_nodes(0, 1, 2, 3)
+    for node in range(4):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(0, 1, 2, 3)
+    if has_holder:
+        fleet.kill_nodes(3)
+        wait_for_absence(fleet, 1)
+    assert "is retired" in run_rotate(fleet, state).output
+    wait_for_retirement(fleet, state, range(3))
+    assert not fleet.get_client(0).get_fleet().health.revoked_peers
+    fleet.start_node(4)
+    wait_until(lambda: fleet.get_client(0).get_fleet().health.revoked_peers == ["node-4"], 20)
