@@ -21,6 +21,9 @@ from meshfl.membership.locks import admits_members, select_closed_ids, select_om
 from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN, UNLABELED
 from meshfl.protocol.records import Epoch, decode_indexes, get_cluster_number
 
+# A device remembers its answers to this many attempts at the first survey.
+MAX_SURVEY_ATTEMPT_COUNT = 8
+
 
 class FirstSurvey(Enum):
     """A boot's part in the fleet's first survey, unless that is its signature."""
@@ -36,6 +39,7 @@ class Membership:
     __slots__ = (
         "_counted_partition",
         "_is_rule_applied",
+        "_survey_answers",
         "cluster_id",
         "cluster_index",
         "cluster_mask",
@@ -76,6 +80,8 @@ class Membership:
         self.first_survey: FirstSurvey | bytes = (
             FirstSurvey.EARLIER_BOOT if head.roster else FirstSurvey.UNUSABLE
         )
+        # Each with its wave's identifier, until a partition shows which wave it counted.
+        self._survey_answers: tuple[tuple[int, FirstSurvey | bytes], ...] = ()
 
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
@@ -95,11 +101,15 @@ class Membership:
         label = head.get_former_label(self.index)
         return None if label is None else head.record.clusters[label].head.cluster_id
 
+    def record_first_survey(self, wave_id: int) -> None:
+        """The wave may count for nothing, as in a fragment of blank disks in a running fleet."""
+        missing = FirstSurvey.NO_SIGNATURE if self.is_signature_known else FirstSurvey.UNUSABLE
+        answers = *self._survey_answers, (wave_id, self.signature or missing)
+        self._survey_answers = answers[-MAX_SURVEY_ATTEMPT_COUNT:]
+
     def enter_survey(self, head: Epoch) -> bytes | None:
         """Return the signature for a summary, unless it belongs to a locked cluster of `head`."""
         self.is_refreshed = False
-        if not head.partition:
-            self.first_survey = self.signature or FirstSurvey.NO_SIGNATURE
         locked_ids = select_omitted_ids(head)
         if self.signature is None or not locked_ids:
             return self.signature
@@ -156,6 +166,10 @@ class Membership:
         if (self.is_settled and is_unchanged) or not epoch.partition:
             return False
         previous_id = self.cluster_id
+        if self._survey_answers:
+            wave_id = decode_partition(epoch.partition).survey_wave_id
+            self.first_survey = dict(self._survey_answers).get(wave_id, self.first_survey)
+            self._survey_answers = ()
         self._is_rule_applied &= not is_new_partition
         if label < SELF_ASSIGNED:
             cluster_id = epoch.record.clusters[label].head.cluster_id

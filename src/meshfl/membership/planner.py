@@ -18,6 +18,7 @@ from meshfl.clustering.partition import (
     plan_partition,
     rename_clusters,
     set_estimate_epoch,
+    set_survey_wave,
 )
 from meshfl.clustering.renewal import plan_renewal
 from meshfl.consensus.events import ProposeRecord
@@ -45,6 +46,7 @@ class MembershipInputs(NamedTuple):
     policy: Policy
     # The revoked devices, and those that are not installed.
     excluded: AbstractBitMap
+    wave_id: int
 
 
 class MembershipPlan(NamedTuple):
@@ -83,16 +85,14 @@ class MembershipPlanner:
             return MembershipPlan(record, None)
         partition = set_estimate_epoch(partition, head.number)
         if not head.partition:
-            survey = get_survey(inputs.answer)
-            first = add_first_partition(
-                record, head, partition, survey, present, self._has_field_links
-            )
+            survey, named = get_survey(inputs.answer), set_survey_wave(partition, inputs.wave_id)
+            first = add_first_partition(record, head, named, survey, present, self._has_field_links)
             if first is not None:
                 return MembershipPlan(first, None)
         return MembershipPlan(record, partition)
 
     def _build_record(self, head: Epoch, inputs: MembershipInputs) -> ProposeRecord:
-        roster, tally, answer, retried, policy, excluded = inputs
+        roster, tally, answer, retried, policy, excluded, _ = inputs
         survey = get_survey(answer)
         self._drift.add_survey(survey, len(tally.present), head)
         # A survey merges a cluster that lacks the history for its first model.

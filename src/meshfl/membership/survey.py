@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.membership.edges import SimilarityEdges
 from meshfl.membership.level_support import merge_level_support
-from meshfl.membership.membership import FirstSurvey, Membership
+from meshfl.membership.membership import Membership
 from meshfl.membership.wire.reports import MembershipReport, SlowMemberCounts, Survey
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import Collect
@@ -28,8 +28,9 @@ def build_survey(
     is_missing = membership.is_signature_known and membership.signature is None
     totals = summary = None
     if request.needs_summary:
+        if not head.partition:
+            membership.record_first_survey(request.header.wave_id)
         if not is_survey_ready(request, membership):
-            membership.first_survey = FirstSurvey.UNUSABLE
             return Survey(pending_count=1)
         if signature := membership.enter_survey(head):
             summary = summarize_signature(signature, device_id, len(head.roster))
