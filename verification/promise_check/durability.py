@@ -86,7 +86,8 @@ class DurabilityChecker:
             for name in names:
                 self._check("version_kept", name in self._final_versions[node], node, *name)
         # Each node is a failure domain, and a quorum spans at least half of the nodes.
-        required_node_count = min(3, len(set(self._device_nodes.values())) / 2)
+        all_nodes = set(self._device_nodes.values())
+        required_node_count = min(3, len(all_nodes) / 2)
         for cluster_id, version, model_hash, witnesses in self.saved_versions:
             self._check_witnesses(cluster_id, version, witnesses)
             nodes = {self._device_nodes.get(witness) for witness in witnesses}
@@ -96,8 +97,11 @@ class DurabilityChecker:
                 is_kept = (node, model_hash) in self._fetched_models
                 if not is_replaced or version > self._rejoin_epochs.get(node, math.inf):
                     self._check("model_kept", is_kept, node, cluster_id, version)
-                if node in self._ready_nodes:
-                    self._check("model_restored", is_kept, node, cluster_id, version)
+            # After a disk replacement, only a replica gets a model back, and not every witness.
+            if self._ready_nodes == all_nodes:
+                copy_count = sum((node, model_hash) in self._fetched_models for node in all_nodes)
+                is_restored = copy_count >= required_node_count
+                self._check("model_restored", is_restored, cluster_id, version, copy_count)
 
     def _check_fleet_versions(self, exchange):
         """The listing has each version saved before the request, from its oldest entry on."""

@@ -52,6 +52,7 @@ class LoadClient:
         self._device_nodes = {}
         # By model hash.
         self._witnesses = defaultdict(set)
+        self._listing_nodes = defaultdict(set)
         self._burst_nodes = cycle(self._urls)
         self._burst_times = (BURST_START_TIME + step * READING_INTERVAL for step in count())
         self._bursts = []
@@ -64,7 +65,7 @@ class LoadClient:
             await self._send_request(node, "ready", "/readyz")
         for node in self._urls:
             await self._list_versions(node, "all_versions", "versions")
-        await asyncio.gather(*map(self._fetch_witnessed_models, self._urls))
+        await asyncio.gather(*map(self._fetch_stored_models, self._urls))
 
     def start_burst(self):
         node = next(self._burst_nodes)
@@ -124,6 +125,7 @@ class LoadClient:
     async def _list_versions(self, node, operation, path):
         for version in await self._send_request(node, operation, path) or ():
             self._witnesses[version["model_hash"]].update(version["witnesses"])
+            self._listing_nodes[version["model_hash"]].add(node)
 
     async def _write_readings(self, node, device_ids):
         """Post each device's next reading, at Zipf-distributed rates. Retry until acknowledged."""
@@ -140,9 +142,9 @@ class LoadClient:
             if await self._send_request(node, "post", "devices/{}/readings", device_id, [reading]):
                 del pending[device_id]
 
-    async def _fetch_witnessed_models(self, node):
+    async def _fetch_stored_models(self, node):
         for model_hash, witnesses in self._witnesses.items():
-            if node in map(self._device_nodes.get, witnesses):
+            if node in (*map(self._device_nodes.get, witnesses), *self._listing_nodes[model_hash]):
                 await self._send_request(node, "model", "models/{}", model_hash)
 
 
