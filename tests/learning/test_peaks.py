@@ -100,3 +100,13 @@ def test_a_peak_reveals_only_rounded_readings():
     readings = np.float32(np.random.default_rng(3).integers(48, 52, (2, 150)))
     first, second = compute_forecasts(readings)
     assert first.peak == second.peak
+
+
+def test_the_peak_of_a_day_follows_a_mean_above_the_quantiles():
+    readings = np.float32(np.random.default_rng(5).normal(100, 10, (1, 28 * 96)))
+    uppers = []
+    for mean in 100, 105:
+        outputs = np.ones((4, 1, 96, 1)) * np.reshape([mean, 100, 87, 113], (4, 1, 1, 1))
+        [peak] = estimate_peaks(LoadDistribution(*np.float32(outputs)), readings, 900)
+        uppers.append(peak.upper_kw)
+    assert uppers[1] - uppers[0] == pytest.approx(5, abs=0.01)

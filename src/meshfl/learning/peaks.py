@@ -76,6 +76,8 @@ def estimate_peaks(
     weight = min((horizon - 1) / slot_count, 1) / 2
     # Only the mean has the drift, so over a day the paths take its value as theirs.
     shifts = loads.mean - loads.median - _MEAN_POSITIVE_DEVIATION * (rises - falls)
+    # With generation, the mean differs mostly because the output is bounded, which raises no peak.
+    shifts *= (lowest * highest == 0)[..., None]
     centers = loads.median + 2 * weight * shifts.clip(-falls / 2, rises / 2)
     for level in set(levels.tolist()):
         deviations = _draw_deviations(level, horizon).astype(np.float32)

@@ -47,13 +47,14 @@ class Analogs(NamedTuple):
     best_errors: Floats
 
 
-def select_analogs(history: History) -> Analogs:
+def select_analogs(history: History, neighbors: Indexes) -> Analogs:
+    """`neighbors` is the result of find_neighbors."""
     windows, spans = history.windows, history.spans
     origin, day_steps = windows.origin_column, windows.day_steps
     rows = np.arange(len(history.loads))[:, None]
     columns = np.empty((len(rows), ANALOG_COUNT), np.intp)
     columns[:, :DAILY_ANALOG_COUNT] = origin - day_steps * np.arange(1, DAILY_ANALOG_COUNT + 1)
-    columns[:, DAILY_ANALOG_COUNT:] = _find_neighbors(history)
+    columns[:, DAILY_ANALOG_COUNT:] = neighbors
     lags, span_matrix = _sample_lags(spans)
     day, short = slice(len(lags) - spans[3]), slice(-spans[3], None)
     indexes = (history.loads.shape[1] * rows + columns)[..., None] - lags
@@ -140,7 +141,7 @@ def _sample_lags(spans: tuple[int, ...]) -> tuple[Indexes, Floats]:
     return lags, is_counted.astype(np.float32)
 
 
-def _find_neighbors(history: History) -> Indexes:
+def find_neighbors(history: History) -> Indexes:
     """Return the columns whose preceding loads are closest to the newest ones."""
     loads, day_steps = history.past_loads, history.windows.day_steps
     start, stop = history.spans[-1] - 1, loads.shape[1] - _MIN_NEIGHBOR_AGE

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshfl.learning.analog.analogs import Analogs, select_analogs
+from meshfl.learning.analog.analogs import Analogs, find_neighbors, select_analogs
 from meshfl.learning.analog.cluster_expert import (
     MODEL_FEATURE_COUNT,
     ModelForecasts,
@@ -86,12 +86,13 @@ def stage_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None)
     # The error state must not outlast a stage, since other code runs between two stages.
     with np.errstate(all="ignore"):
         history = compress_history(windows)
+        neighbors = find_neighbors(history)
     yield
     with np.errstate(all="ignore"):
         regressions = fit_regressions(history, leads)
     yield
     with np.errstate(all="ignore"):
-        analogs = select_analogs(history)
+        analogs = select_analogs(history, neighbors)
     yield
     with np.errstate(all="ignore"):
         return _assemble_inputs(history, regressions, analogs, leads, model)
