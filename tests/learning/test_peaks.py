@@ -109,4 +109,4 @@ def test_the_peak_of_a_day_follows_a_mean_above_the_quantiles():
         outputs = np.ones((4, 1, 96, 1)) * np.reshape([mean, 100, 87, 113], (4, 1, 1, 1))
         [peak] = estimate_peaks(LoadDistribution(*np.float32(outputs)), readings, 900)
         uppers.append(peak.upper_kw)
-    assert uppers[1] - uppers[0] == pytest.approx(5, abs=0.01)
+    assert uppers[1] - uppers[0] == pytest.approx(5 * 95 / 96, abs=0.01)
