@@ -71,10 +71,9 @@ def connect_fleet(
 
 def _load_device_names(state_directory: Path, region_name: str) -> DeviceNames:
     # The registry imports cryptography, which the other queries do not need.
-    from meshfl.admin.registry import read_registry
+    from meshfl.admin.registry import read_device_names
 
-    registry = read_registry(state_directory, region_name)
-    return DeviceNames(registry.nodes[0].config.settings.fleet_id, registry.device_ids)
+    return read_device_names(state_directory, region_name)
 
 
 def _locate_write_token(entry: NodeEntry) -> str:

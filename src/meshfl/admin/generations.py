@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from meshfl.admin.registry import Generation, OperatorState
 from meshfl.node import config as files
 from meshfl.node.config import NodeConfig
-from meshfl.storage.files import sync_directory, write_file
+from meshfl.storage.files import sync_directory, write_file, write_files
 
 GENERATIONS_FILE = "generations.json"
 
@@ -68,12 +68,15 @@ def read_configs(
 
 
 def write_configs(configs: dict[Path, NodeConfig], fleet_id: str) -> None:
-    for path, config in configs.items():
-        if config.settings.fleet_id != fleet_id or not path.exists():
-            path.parent.mkdir(exist_ok=True)
-            settings = replace(config.settings, fleet_id=fleet_id)
-            files.write_config(path, replace(config, settings=settings))
-            sync_directory(path.parent)
+    def encode_config(config: NodeConfig) -> bytes:
+        settings = replace(config.settings, fleet_id=fleet_id)
+        return files.encode_config(replace(config, settings=settings))
+
+    write_files(
+        (path, encode_config(config))
+        for path, config in configs.items()
+        if config.settings.fleet_id != fleet_id or not path.exists()
+    )
 
 
 def write_fleet_id(operator: OperatorState, configs: dict[Path, NodeConfig], fleet_id: str) -> None:

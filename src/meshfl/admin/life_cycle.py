@@ -35,7 +35,7 @@ from meshfl.admin.registry import (
 from meshfl.client.status import format_names
 from meshfl.errors import FieldError, InputError
 from meshfl.node import config as files
-from meshfl.node.authority_files import write_history
+from meshfl.node.authority_files import write_histories
 from meshfl.node.changes import (
     CertificateRevocation,
     Change,
@@ -60,7 +60,7 @@ from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.readings.identifiers import normalize_identifier
-from meshfl.storage.files import write_file
+from meshfl.storage.files import write_files
 
 # In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 25,000 enrollments.
 MAX_CHANGE_BYTES = 6_000_000
@@ -176,9 +176,7 @@ def enroll_devices(
             registry.unpublished_enrollments.append(spec.index)
         issue = partial(_issue_enrollment_range, state, fleet, specs)
     _provision_nodes(state, new_records, issue)
-    for record in rated_records:
-        if record.entry.name in fleet.nodes:
-            write_ratings(record)
+    write_ratings(record for record in rated_records if record.entry.name in fleet.nodes)
     state.save_registry()
     return [record.entry for record in hosts.values()]
 
@@ -194,8 +192,7 @@ def rate_devices(state: OperatorState, ratings_kw: Ratings) -> list[Path]:
             raise FieldError(f"the rows of {device_id!r} differ in rating_kw", "device_id", name)
         hosts[device_id] = fleet.hosts[index]
     records = assign_ratings(resolved, hosts)
-    for record in records:
-        write_ratings(record)
+    write_ratings(records)
     state.save_registry()
     return list(map(get_ratings_path, records))
 
@@ -359,15 +356,14 @@ def renew_certificates(
     renewal_serial = state.registry.allocate_serial()
     state.save_registry()
     directories = [Path(record.entry.config).parent for record in records]
-    for directory, record in zip(directories, records, strict=True):
-        directory.mkdir(exist_ok=True)
-        if state.authority.history.successors:
-            write_history(state.authority.history, directory)
-        write_file(
-            directory / files.CERTIFICATE_FILE,
-            issue_certificate(state.authority, record, validity_days, renewal_serial),
-        )
-    return [directory / files.CERTIFICATE_FILE for directory in directories]
+    if state.authority.history.successors:
+        write_histories(state.authority.history, directories, directories)
+    paths = [directory / files.CERTIFICATE_FILE for directory in directories]
+    write_files(
+        (path, issue_certificate(state.authority, record, validity_days, renewal_serial))
+        for path, record in zip(paths, records, strict=True)
+    )
+    return paths
 
 
 def issue_change(

@@ -1,11 +1,9 @@
 """Writes node directories, on all cores if there are many."""
 
-import os
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from pathlib import Path
 
-from joblib import Parallel, cpu_count, delayed
 from msgspec import msgpack
 
 from meshfl.admin.authority import decode_authorities, encode_private_key
@@ -32,20 +30,30 @@ NODES_PER_TASK = 500
 Task = list[tuple[NodeRecord, EncodedProvisioning]]
 
 
+def count_workers(node_count: int) -> int:
+    from joblib import cpu_count
+
+    return min(cpu_count(), max(node_count // NODES_PER_TASK, 1))
+
+
 def write_node_directories(
     state: OperatorState,
     nodes: Iterable[tuple[NodeRecord, ProvisioningHeader]],
     node_count: int,
     report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
     sign_keys: Callable[[], None] = lambda: None,
+    *,
+    may_start_workers: bool = True,
 ) -> None:
     """Write and sync them, and set each record's public key. Workers start before `nodes` ends.
 
     `sign_keys` runs once the keys are set, and before the directories get the signed changes.
     """
+    from joblib import Parallel, delayed
+
     records: list[NodeRecord] = []
     authority = encode_private_key(state.authority.key), state.authority.history
-    worker_count = min(cpu_count(), max(node_count // NODES_PER_TASK, 1))
+    worker_count = count_workers(node_count) if may_start_workers else 1
     results = Parallel(worker_count, return_as="generator", batch_size=1)(
         delayed(_run_task)(*authority, task) for task in _encode_tasks(iter(nodes), records)
     )
@@ -59,11 +67,7 @@ def write_node_directories(
     if state.registry.changes:
         _write_changes(records, msgpack.encode(state.registry.changes))
         _write_enrollments(records, state.registry.enrollments.values())
-    if node_count > NODES_PER_TASK:
-        # One call replaces nine of fsync per node, but also waits for other programs' writes.
-        os.sync()
-    else:
-        sync_trees(map(_get_directory, records))
+    sync_trees(map(_get_directory, records))
 
 
 def _get_directory(record: NodeRecord) -> Path:

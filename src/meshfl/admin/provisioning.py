@@ -12,7 +12,7 @@ from msgspec import Raw, json, msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.authority import Authority, create_authority, encode_private_key
-from meshfl.admin.node_directories import NODES_PER_TASK, write_node_directories
+from meshfl.admin.node_directories import NODES_PER_TASK, count_workers, write_node_directories
 from meshfl.admin.placement import Integers, Placement
 from meshfl.admin.region_division import MeshDivision, SurveyedTopology, divide_mesh
 from meshfl.admin.region_placement import NodeListener, PlacedRegion, place_regions
@@ -26,7 +26,7 @@ from meshfl.admin.registry import (
 from meshfl.admin.settings import CHANGED_SETTINGS_FILE, RUN_FILE
 from meshfl.admin.sites import Site, plan_sites
 from meshfl.admin.tokens import ensure_token
-from meshfl.admin.worker_processes import map_in_workers
+from meshfl.admin.worker_processes import MIN_DEVICES_PER_WORKER, map_in_workers
 from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.changes import format_node_name
@@ -104,8 +104,9 @@ def provision_fleet(
         )
         contacts = [(format_node_name(n), str(site.mesh_address)) for n, site in enumerate(sites)]
         entries: list[NodeEntry] = []
-        # A region with more nodes starts its own workers.
-        is_forked = all(len(placed.nodes) <= NODES_PER_TASK for placed in regions)
+        # Workers take whole regions, unless dividing one region after another ends sooner.
+        node_counts = [len(placed.nodes) for placed in regions]
+        is_forked = max(node_counts) <= sum(count / count_workers(count) for count in node_counts)
 
         def report_nodes(written_count: int, node_count: int) -> None:
             if not is_forked:
@@ -129,12 +130,14 @@ def provision_fleet(
                 _register_nodes(state, placed, sites, contacts, create_region_config, ratings_kw),
                 len(placed.nodes),
                 report_nodes,
+                may_start_workers=not is_forked,
             )
             write_file(state.registry_path, msgpack.encode(registry), PRIVATE_FILE_MODE)
             return state.entries
 
-        device_count = len(fleet.device_ids) if is_forked else 0
-        with map_in_workers(write_region, len(regions), device_count) as results:
+        # Writing a task's nodes takes about as long as encoding a worker's devices.
+        cost = len(fleet.device_ids) + len(sites) * MIN_DEVICES_PER_WORKER // NODES_PER_TASK
+        with map_in_workers(write_region, len(regions), cost if is_forked else 0) as results:
             for region_entries in results:
                 entries += region_entries
                 report_progress(len(entries), len(sites))

@@ -3,14 +3,14 @@
 A signed change reaches every node, so none holds a rating.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from msgspec import json
 
 from meshfl.admin.registry import NodeRecord
 from meshfl.node.config import RATINGS_FILE
-from meshfl.storage.files import sync_directory, write_file
+from meshfl.storage.files import write_files
 
 # By device identifier. None removes a rating.
 Ratings = Mapping[str, float | None]
@@ -35,9 +35,5 @@ def get_ratings_path(record: NodeRecord) -> Path:
     return Path(record.entry.config).with_name(RATINGS_FILE)
 
 
-def write_ratings(record: NodeRecord) -> None:
-    """The operator may have moved the node's directory to its machine."""
-    path = get_ratings_path(record)
-    path.parent.mkdir(exist_ok=True)
-    write_file(path, json.encode(record.ratings_kw))
-    sync_directory(path.parent)
+def write_ratings(records: Iterable[NodeRecord]) -> None:
+    write_files((get_ratings_path(record), json.encode(record.ratings_kw)) for record in records)

@@ -19,7 +19,7 @@ from meshfl.admin.registry import (
     list_region_names,
     load_operator_state,
     lock_operator_directory,
-    read_device_ids,
+    read_device_names,
     read_registry,
     select_regions,
 )
@@ -76,7 +76,7 @@ class RegionalChanges:
         """Return Registry.device_ids, without opening the region."""
         if name in self.changes:
             return self.changes[name].state.registry.device_ids
-        return read_device_ids(self.state_directory, name)
+        return list(read_device_names(self.state_directory, name).device_ids)
 
     def list_all_device_ids(self) -> list[str | None]:
         return [key for name in self.region_names for key in self.list_device_ids(name)]

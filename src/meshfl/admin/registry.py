@@ -1,11 +1,14 @@
 """The operator's record of what was provisioned. No node reads it."""
 
+import os
 import threading
 import time
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, Literal
 
@@ -21,6 +24,7 @@ from meshfl.admin.authority import (
     generate_key,
 )
 from meshfl.admin.tokens import generate_token
+from meshfl.client.inspection import DeviceNames
 from meshfl.client.status import format_names
 from meshfl.errors import InputError
 from meshfl.node import config as files
@@ -258,10 +262,30 @@ class OperatorState:
         sync_directory(self.registry_path.parent)
         with _NODE_LIST_LOCK:
             if self.registry.region.name:
+                if self._is_listed(entries):
+                    # A dashboard reloads the registry and the CA when this file changes.
+                    os.utime(self.state_directory / files.NODE_LIST_FILE)
+                    return
                 entries = [*entries, *self.list_foreign_entries()]
                 entries.sort(key=lambda entry: files.parse_node_number(entry.name))
             files.write_node_list(self.state_directory, entries)
-        sync_directory(self.state_directory)
+            sync_directory(self.state_directory)
+
+    def _is_listed(self, entries: list[NodeEntry]) -> bool:
+        """Return whether nodes.json has exactly `entries` for this region."""
+        with suppress(InputError):
+            groups = decode_file(self.state_directory / files.NODE_LIST_FILE, _group_node_list)
+            return groups.get(self.registry.region.name) == entries
+        return False
+
+
+@lru_cache(maxsize=1)
+def _group_node_list(content: bytes) -> dict[str, list[NodeEntry]]:
+    """Return the entries of nodes.json by region. A command saves each region in turn."""
+    groups = defaultdict(list)
+    for entry in json.decode(content, type=list[NodeEntry]):
+        groups[entry.region].append(entry)
+    return groups
 
 
 def _get_node_number(record: NodeRecord) -> int:
@@ -333,12 +357,19 @@ def read_registry(state_directory: Path, region_name: str = "") -> Registry:
 
 class _DeviceList(Struct):
     device_ids: list[str | None]
+    nodes: list[Raw]
 
 
-def read_device_ids(state_directory: Path, region_name: str) -> list[str | None]:
-    """Return Registry.device_ids, without decoding the nodes."""
-    path = get_registry_path(state_directory, region_name)
-    return decode_file(path, msgpack.Decoder(_DeviceList).decode).device_ids
+def read_device_names(state_directory: Path, region_name: str) -> DeviceNames:
+    """Return the fleet_id and Registry.device_ids, without decoding more than one node."""
+
+    def decode_names(content: bytes) -> DeviceNames:
+        registry = msgpack.decode(content, type=_DeviceList)
+        first_node = msgpack.decode(registry.nodes[0], type=NodeRecord)
+        return DeviceNames(first_node.config.settings.fleet_id, registry.device_ids)
+
+    [name] = select_regions(state_directory, region_name)
+    return decode_file(get_registry_path(state_directory, name), decode_names)
 
 
 def _adopt_edited_config(registry: Registry) -> None:

@@ -27,7 +27,7 @@ from meshfl.client.node import NodeError
 from meshfl.errors import InputError
 from meshfl.node.config import OPERATOR_DIRECTORY, decode_file
 from meshfl.node.credentials import decode_certificate
-from meshfl.storage.files import write_file
+from meshfl.storage.files import write_files
 
 PENDING_DIRECTORY = "renewals"
 # A delivery on radio takes several seconds, so these stay within the rate limit of the relays.
@@ -53,10 +53,8 @@ class Outcome(NamedTuple):
 def queue_certificates(state_directory: Path, paths: Iterable[Path]) -> None:
     """`paths` are those that `renew_certificates` has written."""
     directory = _get_pending_directory(state_directory)
-    directory.mkdir(exist_ok=True)
-    for path in paths:
-        # A replacement's directory has a suffix.
-        write_file(directory / f"{path.parent.stem}.crt", path.read_bytes())
+    # A replacement's directory has a suffix.
+    write_files((directory / f"{path.parent.stem}.crt", path.read_bytes()) for path in paths)
 
 
 def list_pending_nodes(state: OperatorState, node_names: Sequence[str] = ()) -> list[NodeRecord]:

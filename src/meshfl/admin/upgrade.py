@@ -11,7 +11,7 @@ from meshfl.admin.registry import list_region_names, open_operator_state
 from meshfl.admin.tokens import ensure_token
 from meshfl.node import config as files
 from meshfl.node.config import NodeConfig, TransportName
-from meshfl.storage.files import sync_directory, write_file
+from meshfl.storage.files import write_files
 
 
 class UpgradeResult(NamedTuple):
@@ -45,7 +45,7 @@ def _upgrade_region(
             record.config = upgrade_config(record.config)
         read_generations(state)
         state.save_registry()
-        change_log = state.registry.build_change_log()
+        change_log, contents = state.registry.build_change_log(), {}
         for record in (record for record in state.registry.nodes if record.entry.device_count):
             config_path = Path(record.entry.config)
             token_path = config_path.with_name(files.WRITE_TOKEN_FILE)
@@ -56,9 +56,9 @@ def _upgrade_region(
             peers = change_log.get_peers(record.config.name, record.config.peers)
             # A node that lacks the newest changes still uses its configured peers.
             peer_devices = state.registry.get_initial_devices(record.config.peers | peers)
-            write_file(config_path.with_name(files.PEER_DEVICES_FILE), msgpack.encode(peer_devices))
+            contents[config_path.with_name(files.PEER_DEVICES_FILE)] = msgpack.encode(peer_devices)
             config = files.read_config(config_path) if config_path.exists() else None
             if config and upgrade_config(config) != config:
-                files.write_config(config_path, upgrade_config(config))
-            sync_directory(config_path.parent)
+                contents[config_path] = files.encode_config(upgrade_config(config))
+        write_files(contents.items())
     return UpgradeResult(new_token_count, digest)

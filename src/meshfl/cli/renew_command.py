@@ -5,7 +5,6 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated
 
 import typer
-from rich.console import Console
 
 from meshfl.cli.exit_codes import EXIT_ERROR
 from meshfl.cli.operator_options import StateOption, UrlOption, format_region_label
@@ -70,6 +69,8 @@ def run_renew(
 
 
 def collect_outcomes(deliveries: Iterable["Outcome"]) -> list["Outcome"]:
+    from rich.console import Console
+
     outcomes = []
     with Console(stderr=True).status("Delivering certificates") as progress:
         for outcome in deliveries:

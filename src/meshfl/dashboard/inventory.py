@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from meshfl.admin.registry import list_region_names, read_device_ids
+from meshfl.admin.registry import list_region_names, read_device_names
 from meshfl.client.fleet import FleetClient
 from meshfl.errors import InputError
 from meshfl.node.config import NODE_LIST_FILE
@@ -44,6 +44,7 @@ class Inventory:
         # Without access to operator/, only the nodes' responses reveal a revocation.
         with suppress(InputError, OSError):
             names = list_region_names(directory := self._state_directory)
-            current_ids = {key for name in names for key in read_device_ids(directory, name) if key}
+            id_lists = (read_device_names(directory, name).device_ids for name in names)
+            current_ids = {key for device_ids in id_lists for key in device_ids if key}
             self._known_ids |= current_ids
             self.revoked_ids = self._known_ids - current_ids

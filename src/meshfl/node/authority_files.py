@@ -1,13 +1,14 @@
 """The files that hold an AuthorityHistory, in a node's or the operator's directory."""
 
 import ssl
+from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec import json
 
 from meshfl.node.authorities import AuthorityHistory
 from meshfl.node.config import AUTHORITIES_FILE, CA_CERTIFICATE_FILE, decode_file
-from meshfl.storage.files import sync_directory, write_file
+from meshfl.storage.files import write_files
 
 
 def read_history(directory: Path, certificate_directory: Path | None = None) -> AuthorityHistory:
@@ -21,11 +22,16 @@ def read_history(directory: Path, certificate_directory: Path | None = None) -> 
 def write_history(
     history: AuthorityHistory, directory: Path, certificate_directory: Path | None = None
 ) -> None:
+    write_histories(history, [directory], [certificate_directory or directory])
+
+
+def write_histories(
+    history: AuthorityHistory, directories: Iterable[Path], certificate_directories: Iterable[Path]
+) -> None:
     """CA_CERTIFICATE_FILE is then only for clients of the API, so it is written last."""
-    write_file(directory / AUTHORITIES_FILE, json.encode(history) + b"\n")
-    sync_directory(directory)
-    write_file((certificate_directory or directory) / CA_CERTIFICATE_FILE, history.encode_trusted())
-    sync_directory(certificate_directory or directory)
+    content, trusted = json.encode(history) + b"\n", history.encode_trusted()
+    write_files((directory / AUTHORITIES_FILE, content) for directory in directories)
+    write_files((directory / CA_CERTIFICATE_FILE, trusted) for directory in certificate_directories)
 
 
 def _decode_only_authority(content: bytes) -> AuthorityHistory:
