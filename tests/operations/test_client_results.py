@@ -40,7 +40,7 @@ def nodes():
 
 def set_forecasts(nodes, node, device_ids):
     forecasts = [
-        api.Forecast(NOW, [NOW], [-1], "local", False, None, name, [1], [1], [1], None)
+        api.Forecast(NOW, [NOW], [-1], "local", False, None, name, [1], [1], [1], None, 1, 1)
         for name in device_ids
     ]
     nodes.bodies[f"/{node}/v1/forecasts"] = msgspec.json.encode(forecasts)

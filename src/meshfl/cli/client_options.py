@@ -3,17 +3,14 @@
 import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from functools import wraps
-from inspect import signature
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 import typer
 from rich.cells import cell_len
 
 from meshfl.admin.discovery import connect_fleet
-from meshfl.cli.shared_options import Command, declare_parameters
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS, read_token
 
@@ -58,18 +55,6 @@ class ClientOptions:
             timeout_seconds=self.timeout_seconds,
             region=region,
         )
-
-
-def add_client_options(command: Command) -> Command:
-    """Give `command` an option for each field of its first parameter, a ClientOptions."""
-    fields = signature(ClientOptions).parameters
-
-    @wraps(command)
-    def run_command(**arguments: Any) -> None:
-        command(ClientOptions(**{name: arguments.pop(name) for name in fields}), **arguments)
-
-    _, *parameters = signature(command).parameters.values()
-    return declare_parameters(run_command, [*parameters, *fields.values()])
 
 
 def print_json(value: object) -> None:

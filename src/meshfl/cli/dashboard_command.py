@@ -7,10 +7,11 @@ from typing import Annotated
 import typer
 
 from meshfl.cli import client_options as options
+from meshfl.cli.shared_options import expand_options
 from meshfl.node.config import read_fleet_path, read_node_list
 
 
-@options.add_client_options
+@expand_options
 def run_dashboard(
     client_options: options.ClientOptions,
     fleet_directory: Annotated[

@@ -13,6 +13,7 @@ from msgspec.structs import asdict
 
 from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.cli import client_options as options
+from meshfl.cli.shared_options import expand_options
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionCatalog, VersionSelection
 from meshfl.errors import InputError, MeshflError, StorageError
@@ -26,7 +27,7 @@ MAX_PENDING_COUNT = 1024
 GAP_REMEDY = "start or reconnect the other nodes"
 
 
-@options.add_client_options
+@expand_options
 def run_export(
     client_options: options.ClientOptions,
     output_path: Annotated[

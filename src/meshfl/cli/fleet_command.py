@@ -1,5 +1,6 @@
 """`meshfl fleet`."""
 
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -7,7 +8,8 @@ import typer
 
 from meshfl.admin.settings import DEFAULT_WAIT_SECONDS, parse_assignments
 from meshfl.cli.client_options import RegionOption
-from meshfl.cli.operator_options import StateOption, UrlOption
+from meshfl.cli.operator_options import StateOption, UrlOption, WaitOption
+from meshfl.cli.shared_options import expand_options
 from meshfl.client.regions import describe_regions
 from meshfl.client.schema import FleetInfo
 
@@ -21,64 +23,68 @@ app = typer.Typer(
 ClusterOption = Annotated[
     str | None, typer.Option("--cluster", metavar="ID", help="Default: all clusters.")
 ]
-WaitOption = Annotated[
-    float,
-    typer.Option(
-        "--wait", min=0, metavar="SECONDS", help="How long to wait for the change's epoch."
-    ),
-]
+
+
+@dataclass(frozen=True)
+class ControlOptions:
+    state: StateOption
+    urls: UrlOption = None
+    wait_seconds: WaitOption = DEFAULT_WAIT_SECONDS
+    region: RegionOption = None
+
+    def build_arguments(self) -> "ControlArguments":
+        return {
+            "urls": self.urls or (),
+            "wait_seconds": self.wait_seconds,
+            "region": self.region,
+            "report_pending": print,
+        }
 
 
 @app.command("set")
+@expand_options
 def run_set(
+    options: ControlOptions,
     assignments: Annotated[
         list[str],
         typer.Argument(metavar="NAME=VALUE...", help="Fleet settings, such as horizon=8."),
     ],
-    state: StateOption,
-    urls: UrlOption = None,
-    wait: WaitOption = DEFAULT_WAIT_SECONDS,
-    region: RegionOption = None,
 ) -> None:
     """Change settings on all devices. With another horizon or model, training starts anew."""
     from meshfl.admin import control
 
     values = parse_assignments(assignments)
-    _report_outcome(control.set_settings(state, values, **_build_arguments(urls, wait, region)))
+    _report_outcome(control.set_settings(options.state, values, **options.build_arguments()))
 
 
 @app.command("freeze", help="Keep the present models until `resume`.")
 @app.command("resume", help="Let frozen clusters train again.")
+@expand_options
 def run_freeze_or_resume(
+    options: ControlOptions,
     context: typer.Context,
-    state: StateOption,
     cluster_id: ClusterOption = None,
-    urls: UrlOption = None,
-    wait: WaitOption = DEFAULT_WAIT_SECONDS,
-    region: RegionOption = None,
 ) -> None:
     from meshfl.admin import control
 
     is_frozen = context.info_name == "freeze"
     _report_outcome(
-        control.set_frozen(state, is_frozen, cluster_id, **_build_arguments(urls, wait, region))
+        control.set_frozen(options.state, is_frozen, cluster_id, **options.build_arguments())
     )
 
 
 @app.command("rollback")
+@expand_options
 def run_rollback(
-    state: StateOption,
+    options: ControlOptions,
     cluster_id: Annotated[str, typer.Option("--cluster", metavar="ID", help="The cluster.")],
     version: Annotated[int, typer.Option(metavar="N", help="One of its saved versions.")],
-    urls: UrlOption = None,
-    wait: WaitOption = DEFAULT_WAIT_SECONDS,
-    region: RegionOption = None,
 ) -> None:
     """Commit an earlier model of a cluster as its new version. Freeze it first to keep that."""
     from meshfl.admin import control
 
     fleet = control.roll_back_cluster(
-        state, cluster_id, version, **_build_arguments(urls, wait, region)
+        options.state, cluster_id, version, **options.build_arguments()
     )
     _report_outcome(fleet)
     if fleet and not any(c.frozen for c in fleet.clusters if c.cluster_id == cluster_id):
@@ -86,36 +92,32 @@ def run_rollback(
 
 
 @app.command("activate")
+@expand_options
 def run_activate(
-    state: StateOption,
+    options: ControlOptions,
     level: Annotated[int, typer.Option(min=1, metavar="N", help="The new protocol level.")],
-    urls: UrlOption = None,
-    wait: WaitOption = DEFAULT_WAIT_SECONDS,
-    region: RegionOption = None,
 ) -> None:
     """Raise the protocol level once enough devices have it. No node can be downgraded then."""
     from meshfl.admin import control
 
-    _report_outcome(control.activate_level(state, level, **_build_arguments(urls, wait, region)))
+    _report_outcome(control.activate_level(options.state, level, **options.build_arguments()))
 
 
 @app.command("start")
+@expand_options
 def run_start(
-    state: StateOption,
+    options: ControlOptions,
     installed: Annotated[
         Path,
         typer.Option(metavar="FILE", help="Table with the device_id of each installed device."),
     ],
-    urls: UrlOption = None,
-    wait: WaitOption = DEFAULT_WAIT_SECONDS,
-    region: RegionOption = None,
 ) -> None:
     """Begin training although up to half of the provisioned devices are not installed yet."""
     from meshfl.admin import control
     from meshfl.admin.device_files import read_device_ids
 
     device_ids = read_device_ids(installed)
-    _report_outcome(control.start_fleet(state, device_ids, **_build_arguments(urls, wait, region)))
+    _report_outcome(control.start_fleet(options.state, device_ids, **options.build_arguments()))
 
 
 @app.command("weather")
@@ -156,10 +158,6 @@ def run_weather(
             warnings.append(f"{problem} {format_names(list(map(repr, zones)))}")
     for warning in warnings:
         typer.echo(f"warning: {warning}", err=True)
-
-
-def _build_arguments(urls: list[str] | None, wait: float, region: str | None) -> "ControlArguments":
-    return {"urls": urls or (), "wait_seconds": wait, "region": region, "report_pending": print}
 
 
 def _report_outcome(fleet: FleetInfo | None) -> None:

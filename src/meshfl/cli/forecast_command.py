@@ -6,11 +6,12 @@ from typing import Annotated
 import typer
 
 from meshfl.cli import client_options as options
+from meshfl.cli.shared_options import expand_options
 from meshfl.client.fleet import FleetClient
 from meshfl.errors import InputError, MeshflError
 
 
-@options.add_client_options
+@expand_options
 def run_forecast(
     client_options: options.ClientOptions,
     device_id: Annotated[str | None, typer.Argument(help="Identifier from devices.csv.")] = None,
@@ -48,8 +49,7 @@ def run_forecast(
     print(f"Stale: yes ({forecast.stale_reason})" if forecast.stale else "Stale: no")
     if forecast.weather_issue_time is not None:
         print(f"Weather: issued {forecast.weather_issue_time.isoformat()}")
-    if forecast.peak_kw is not None:
-        print(f"Peak: {forecast.peak_kw:.3f} kW (90%: {forecast.peak_upper_kw:.3f} kW)")
+    print(f"Peak: {forecast.peak_kw:.3f} kW (90%: {forecast.peak_upper_kw:.3f} kW)")
     if (probability := forecast.overload_probability) is not None:
         print(f"Overload probability: {probability:.0%} (rating: {forecast.rating_kw:g} kW)")
     columns = forecast.load_kw, forecast.lower_kw, forecast.median_kw, forecast.upper_kw

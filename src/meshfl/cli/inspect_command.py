@@ -6,11 +6,12 @@ from typing import Annotated
 import typer
 
 from meshfl.cli import client_options as options
+from meshfl.cli.shared_options import expand_options
 from meshfl.client.inspection import ABSENCE_LIST_TITLE, describe_absence
 from meshfl.errors import InputError, MeshflError
 
 
-@options.add_client_options
+@expand_options
 def run_list(
     client_options: options.ClientOptions,
     is_absent: Annotated[
@@ -50,7 +51,7 @@ def run_list(
         raise MeshflError(f"the result is incomplete: {'; '.join(absences.gaps)}")
 
 
-@options.add_client_options
+@expand_options
 def run_show(
     client_options: options.ClientOptions,
     device_id: Annotated[

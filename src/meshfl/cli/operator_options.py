@@ -21,6 +21,12 @@ UrlOption = Annotated[
         "--url", metavar="URL", help="API of a running node. Default: those in nodes.json."
     ),
 ]
+WaitOption = Annotated[
+    float,
+    typer.Option(
+        "--wait", min=0, metavar="SECONDS", help="How long to wait for the change's epoch."
+    ),
+]
 RevokeMissingOption = Annotated[
     bool,
     typer.Option(

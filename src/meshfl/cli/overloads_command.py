@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from meshfl.cli import client_options as options
+from meshfl.cli.shared_options import expand_options
 from meshfl.client.overloads import OverloadList
 from meshfl.client.schema import DEFAULT_MIN_PROBABILITY, Overload
 from meshfl.errors import MeshflError
@@ -13,7 +14,7 @@ from meshfl.errors import MeshflError
 MAX_TABLE_ROWS = 200
 
 
-@options.add_client_options
+@expand_options
 def run_overloads(
     client_options: options.ClientOptions,
     min_probability: Annotated[

@@ -9,8 +9,7 @@ from rich.console import Console
 
 from meshfl.admin.settings import DEFAULT_WAIT_SECONDS
 from meshfl.cli.client_options import JsonOption, print_json, print_table
-from meshfl.cli.fleet_command import WaitOption
-from meshfl.cli.operator_options import RevokeMissingOption, UrlOption
+from meshfl.cli.operator_options import RevokeMissingOption, UrlOption, WaitOption
 from meshfl.errors import InputError
 
 if TYPE_CHECKING:

@@ -1,7 +1,9 @@
 """Lets several commands share one declaration of their options."""
 
 from collections.abc import Callable, Iterable
-from inspect import Parameter, Signature
+from functools import wraps
+from inspect import Parameter, Signature, signature
+from typing import Any
 
 Command = Callable[..., None]
 
@@ -12,3 +14,15 @@ def declare_parameters(command: Command, parameters: Iterable[Parameter]) -> Com
     vars(command)["__signature__"] = Signature(keywords)
     command.__annotations__ = {parameter.name: parameter.annotation for parameter in keywords}
     return command
+
+
+def expand_options(command: Command) -> Command:
+    """Replace the first parameter of `command`, a dataclass, by an option for each field."""
+    group, *parameters = signature(command).parameters.values()
+    fields = signature(group.annotation).parameters
+
+    @wraps(command)
+    def run_command(**arguments: Any) -> None:
+        command(group.annotation(**{name: arguments.pop(name) for name in fields}), **arguments)
+
+    return declare_parameters(run_command, [*parameters, *fields.values()])

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from meshfl.cli import client_options as options
+from meshfl.cli.shared_options import expand_options
 from meshfl.client.alarms import list_alarms, list_notices
 from meshfl.client.regions import describe_regions
 from meshfl.client.schema import ClusterInfo, FleetHealth, FleetInfo
@@ -14,7 +15,7 @@ MAX_ROW_COUNT = 16
 MAX_CLUSTER_COUNT = 64
 
 
-@options.add_client_options
+@expand_options
 def run_status(
     client_options: options.ClientOptions,
     region: options.RegionOption = None,

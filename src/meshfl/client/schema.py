@@ -126,9 +126,8 @@ class Forecast(Struct, frozen=True):
     lower_kw: list[float]
     upper_kw: list[float]
     stale_reason: str | None
-    # Only a node of release 0.4.0 or earlier omits the peaks.
-    peak_kw: float | None = None
-    peak_upper_kw: float | None = None
+    peak_kw: float
+    peak_upper_kw: float
     rating_kw: float | None = None
     overload_probability: float | None = None
     weather_issue_time: Timestamp | None = None

@@ -84,8 +84,8 @@ export function renderForecast(result) {
   const keys = [
     createKey("load", `expected load (${forecast.source} model)`),
     createKey("interval", "80% interval"),
-    peak_kw !== null && createKey("peak", `peak ${formatLoad(peak_kw)}`),
-    peak_kw !== null && createKey("peak-upper", `peak at 90% ${formatLoad(peak_upper_kw)}`),
+    createKey("peak", `peak ${formatLoad(peak_kw)}`),
+    createKey("peak-upper", `peak at 90% ${formatLoad(peak_upper_kw)}`),
     rating_kw === null ? createElement("span", {}, "no rating") : createKey("rating", `rating ${formatLoad(rating_kw)}`),
     rating_kw !== null &&
       markProblem(`overload probability ${formatPercent(overload_probability, 0)}`, overload_probability >= 0.5),

@@ -31,17 +31,16 @@ class OverloadSelector:
 
 
 def _describe_overload(forecast: Forecast, probability: float) -> Overload:
-    rating_kw, peak_kw, peak_upper_kw = forecast.rating_kw, forecast.peak_kw, forecast.peak_upper_kw
-    assert rating_kw is not None and peak_kw is not None and peak_upper_kw is not None
+    assert forecast.rating_kw is not None
     highest_kw, lowest_kw = max(forecast.upper_kw), min(forecast.lower_kw)
     is_export = -lowest_kw > highest_kw
     lead = forecast.lower_kw.index(lowest_kw) if is_export else forecast.upper_kw.index(highest_kw)
     return Overload(
         device_id=forecast.device_id,
         overload_probability=probability,
-        rating_kw=rating_kw,
-        peak_kw=peak_kw,
-        peak_upper_kw=peak_upper_kw,
+        rating_kw=forecast.rating_kw,
+        peak_kw=forecast.peak_kw,
+        peak_upper_kw=forecast.peak_upper_kw,
         direction="export" if is_export else "import",
         timestamp=forecast.timestamps[lead],
         origin=forecast.origin,
