@@ -5,8 +5,7 @@ from typing import Annotated
 import typer
 
 from meshfl.admin.settings import DEFAULT_WAIT_SECONDS
-from meshfl.cli.fleet_command import WaitOption
-from meshfl.cli.operator_options import StateOption, UrlOption
+from meshfl.cli.operator_options import StateOption, UrlOption, WaitOption
 from meshfl.cli.renew_command import collect_outcomes, report_outcomes
 
 app = typer.Typer(no_args_is_help=True, help="Manage the fleet's certificate authority.")

@@ -18,12 +18,13 @@ from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionCatalog, VersionSelection
 from meshfl.errors import InputError, MeshflError, StorageError
 from meshfl.node.storage.export import VersionReader, open_snapshot
-from meshfl.storage.files import write_file
+from meshfl.storage.files import write_files
 
 MODEL_SUFFIX = ".safetensors"
-# Each model waits for a request and an fsync. Concurrent calls of fsync share journal commits.
-WRITER_THREAD_COUNT = 16
-MAX_PENDING_COUNT = 1024
+# More threads cost more CPU time than they save on a fast network.
+FETCH_THREAD_COUNT = 4
+# The models of a batch are synced together.
+MODELS_PER_BATCH = 256
 GAP_REMEDY = "start or reconnect the other nodes"
 
 
@@ -146,28 +147,21 @@ def write_models(
     paths: dict[Path, SavedVersion], get_model: Callable[[SavedVersion], bytes], as_json: bool
 ) -> None:
     """Write all models that are intact, and then report the others."""
-
-    def write_model(path: Path) -> str | None:
-        try:
-            model = get_model(paths[path])
-        except StorageError as error:
-            return f"{describe_versions([paths[path]])}: {error}"
-        path.parent.mkdir(parents=True, exist_ok=True)
-        write_file(path, model)
-        return None
-
-    written_paths, errors, pending_paths = {}, [], iter(paths)
-    with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
-        while batch := list(islice(pending_paths, MAX_PENDING_COUNT)):
-            for path, problem in zip(batch, executor.map(write_model, batch), strict=True):
-                if problem:
-                    errors.append(problem)
-                    continue
-                written_paths[path] = saved = paths[path]
-                if not as_json:
-                    print(
-                        f"{path}: {saved.cluster_id}, version {saved.version}, round {saved.round}"
-                    )
+    written_paths: dict[Path, SavedVersion] = {}
+    errors, pending_paths = [], iter(paths)
+    with ThreadPoolExecutor(FETCH_THREAD_COUNT) as executor:
+        while batch := list(islice(pending_paths, MODELS_PER_BATCH)):
+            futures, models = [executor.submit(get_model, paths[path]) for path in batch], {}
+            try:
+                for path, future in zip(batch, futures, strict=True):
+                    try:
+                        models[path] = future.result()
+                    except StorageError as error:
+                        errors.append(f"{describe_versions([paths[path]])}: {error}")
+            finally:
+                for future in futures:
+                    future.cancel()
+                written_paths |= _write_batch(models, paths, as_json)
     if as_json:
         options.print_json(
             [asdict(saved) | {"path": str(path)} for path, saved in written_paths.items()]
@@ -175,6 +169,18 @@ def write_models(
     if errors:
         summary = f"{len(errors):,} of {len(paths):,} models were not written:"
         raise StorageError("\n".join([summary, *errors]))
+
+
+def _write_batch(
+    models: dict[Path, bytes], paths: dict[Path, SavedVersion], is_quiet: bool
+) -> dict[Path, SavedVersion]:
+    for directory in {path.parent for path in models}:
+        directory.mkdir(parents=True, exist_ok=True)
+    write_files(models.items())
+    written_paths = {path: paths[path] for path in models}
+    for path, saved in () if is_quiet else written_paths.items():
+        print(f"{path}: {saved.cluster_id}, version {saved.version}, round {saved.round}")
+    return written_paths
 
 
 def print_versions(versions: list[SavedVersion], as_json: bool, noun: str = "versions") -> None:
