@@ -366,3 +366,14 @@ def test_neither_a_query_nor_a_statement_waits_for_the_next_regular_census():
         list_absent_devices(simulation, 0)
         simulation.declare_destroyed(0, dead, EPOCH_STRIDE)
         assert collect_entries(simulation, 120, Save)
+
+
+def test_only_a_sample_trains_in_the_first_round_of_a_generation():
+    fleet = LightFleet(120, len(NODES), 1, round_interval_seconds=2, training_sample_size=20)
+    with start_simulation(fleet) as simulation:
+        run_rounds(simulation, 4)
+        run_storm(simulation)
+        declare_nodes(simulation)
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number > EPOCH_STRIDE, 60)
+        [entry] = get_newest_epoch(simulation).record.clusters
+    assert (entry.head.round, entry.member_count, entry.training_stride) == (0, 84, 4)
