@@ -43,8 +43,10 @@ def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(kind, nodes,
         assert result["after_start"]["cluster_count"] == result["after_end"]["cluster_count"] == 2
         assert result["after_start"]["unsaved_count"] == result["after_end"]["unsaved_count"] == 0
         before, during, after = result["proposers"]
-        # After a freeze, the standby hands its role to the center, and never to the former root.
-        assert after == during or (kind == "freeze" and after != before)
+        frozen_names = {before, *(f"node-{node}" for node in nodes)}
+        assert (during != before) == (kind == "freeze")
+        # After a freeze, the standby hands its role to the center, and never to a resumed node.
+        assert after == during or (kind == "freeze" and after not in frozen_names)
         assert result["after_end"]["root_change_count"] <= (after != during)
         assert len(list_roots(simulation)) == 1
         assert measure_tree(simulation)[1] <= planned_hop_count + 2
