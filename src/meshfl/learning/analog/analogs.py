@@ -131,14 +131,17 @@ def select_analogs(history: History, neighbors: Indexes) -> Analogs:
 def _sample_lags(spans: tuple[int, ...]) -> tuple[Indexes, Floats]:
     """Return a sample of the longest span's lags, then all of the next span's, both descending.
 
-    Also return [lag, span]: 1 where the lag counts for that span.
+    Also return [lag, span]: the number of that span's steps for which the lag stands.
     """
     # A stride that is no whole number meets every phase of an hourly cycle.
     sample = np.linspace(spans[4] - 1, 0, min(spans[4], _SAMPLE_COUNT)).round().astype(np.intp)
     lags = np.concatenate([sample, np.arange(spans[3])[::-1]])
-    is_sampled = np.arange(len(lags))[:, None] < len(sample)
-    is_counted = (lags[:, None] < spans) & (is_sampled == (np.arange(len(spans)) == 4))
-    return lags, is_counted.astype(np.float32)
+    weights = (lags[:, None] < spans).astype(np.float32)
+    # The sample stands only for the older steps, so that it does not magnify a new fault.
+    is_older = sample >= spans[3]
+    weights[: len(sample)] = 0
+    weights[: len(sample), -1] = is_older * (spans[4] - spans[3]) / is_older.sum()
+    return lags, weights
 
 
 def find_neighbors(history: History) -> Indexes:
