@@ -30,3 +30,14 @@ The gain is small, because the nodes compute for 70% of a round: the order of th
 
 **Wrong guess: that 17 kB per device and round came from lists of restarted devices.** By epoch, a device sent 5, 88, 13, 12 and then 3 to 5 kB. The 88 kB were the
 [member table](complete-member-table.md), divided over the 8 rounds of the run.
+
+## What is left in a round
+
+From traces of 8 to 16 nodes with 12,500 devices each, at about a438a994 (measured on a busy machine).
+
+| Part | Time | Options |
+|---|---|---|
+| The end of a collect wave, with most nodes idle | 0.4 to 0.7 s | About three repair holds of 0.1 s follow each other, since the benchmark puts 15 minutes of churn into each round. Closing the wave at a share of the votes was not built: sums leave only with final replies, and the slowest node's members would never contribute |
+| A validation of a new adapter | 0.3 s per cluster, and 1.2 to 1.4 s if several take turns in the same round | The 12 nearest members share a node, and need 18 to 30 ms each. Chunks of 24 examples instead of 6 would save 29%, but raise a one-device node's memory. A sample spread over all nodes would cost each other round a traversal of the tree. Field devices score in parallel, so nothing was changed |
+| The first collect wave after a failover | 1.5 to 2.0 s instead of 1.3 s; 3.4 s on 32 nodes | It also carries the new tree's identifier and a write of the new ballot, and reversed paths return to the plan during it |
+| The collect request and its reply, on devices that do not train | A third of the handlers' time | [A sparse wave](one-convergecast.md) would save most of it, but a cluster's majority would become an estimate |
