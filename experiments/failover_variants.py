@@ -30,7 +30,7 @@ VARIANTS = {
         "reparenting.Reparenting._has_lost_node": return_false,
     },
     "no-detours": {"reparenting.Reparenting._may_detour": return_false},
-    "census-first": {"tree.Tree.is_successor": property(return_false, return_false)},
+    "census-first": {"tree.Tree.is_transfer_target": property(return_false, return_false)},
     "moves-in-waves": {
         "tree.Tree.restore_planned_parent": lambda tree, **_: restore_planned_parent(tree)
     },

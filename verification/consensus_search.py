@@ -212,7 +212,7 @@ def choose_cluster(epoch):
 
 
 def add_version(entry, number, model_hash=b"model"):
-    return structs.replace(entry, head=entry.head.build_successor(number, model_hash))
+    return structs.replace(entry, head=entry.head.build_next_version(number, model_hash))
 
 
 def find_conflict(epoch, decided, has_old_disks):

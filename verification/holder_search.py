@@ -24,7 +24,7 @@ from meshfl.archive import layout
 from meshfl.archive.node_archive import NodeArchive
 from meshfl.archive.replica_plan import ChainInputs, plan_chains
 from meshfl.archive.wire.messages import ArchivedVersion
-from meshfl.archive.wire.reports import Witness
+from meshfl.archive.wire.reports import VersionHolder
 from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_model
@@ -46,14 +46,14 @@ class State(NamedTuple):
 
 
 @cache
-def build_successor(parent, version=None, is_named=False, has_ended=False, gap=1):
+def build_next_version(parent, version=None, is_named=False, has_ended=False, gap=1):
     """`version` is the new head, if any."""
     clusters = (ClusterEntry(version, 4),) if version else parent.record.clusters
     clusters = () if has_ended else clusters
     holder_ids = (DEVICE_ID if is_named else "x", "y", "z")
-    witnesses = [Witness(name, 1 + index, True) for index, name in enumerate(holder_ids)]
+    holders = [VersionHolder(name, 1 + index, True) for index, name in enumerate(holder_ids)]
     final_rounds = list_final_rounds(None, parent, clusters)
-    holders = {CLUSTER_ID: witnesses} if version else {}
+    holders = {CLUSTER_ID: holders} if version else {}
     return build_epoch(
         parent.number + gap,
         range(4),
@@ -66,7 +66,7 @@ def build_successor(parent, version=None, is_named=False, has_ended=False, gap=1
 
 def list_next_versions(epoch):
     heads = (entry.head for entry in epoch.record.clusters)
-    return [head.build_successor(epoch.number + 1, key) for head in heads for key in MODELS]
+    return [head.build_next_version(epoch.number + 1, key) for head in heads for key in MODELS]
 
 
 def list_committed_versions(log):
@@ -118,12 +118,12 @@ class Search:
         parent = state.log[-1]
         if len(state.log) > self.epoch_count or parent.number > RECOVERY_GAP:
             return []
-        epochs = [build_successor(parent), build_successor(parent, has_ended=True)]
-        epochs.append(build_successor(state.log[-2:][0], has_ended=True, gap=RECOVERY_GAP))
+        epochs = [build_next_version(parent), build_next_version(parent, has_ended=True)]
+        epochs.append(build_next_version(state.log[-2:][0], has_ended=True, gap=RECOVERY_GAP))
         for version in list_next_versions(parent):
-            epochs.append(build_successor(parent, version))
+            epochs.append(build_next_version(parent, version))
             if version in state.reported:
-                epochs.append(build_successor(parent, version, is_named=True))
+                epochs.append(build_next_version(parent, version, is_named=True))
         return [State((*state.log, epoch), state.head_index, state.rows) for epoch in epochs]
 
     def list_node_steps(self, state, inputs=(), head_index=None):

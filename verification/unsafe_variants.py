@@ -9,14 +9,14 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from meshfl.archive import witnesses
-from meshfl.consensus import successors
+from meshfl.archive import holders
+from meshfl.consensus import next_record
 from meshfl.consensus.acceptor import Acceptor
 from meshfl.consensus.events import Accept
 from meshfl.consensus.quorum import Tally
 from meshfl.consensus.replica import ReplicaCore
 from meshfl.device.device import Device
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.protocol.round_messages import Propose
 from meshfl.rounds import candidates
 
@@ -40,8 +40,8 @@ def shorten_quorum():
     return patch.object(Tally, "has_confirmed_majority", has_almost_majority)
 
 
-def require_two_witnesses():
-    return patch.object(witnesses, "WITNESS_COUNT", 2)
+def require_two_holders():
+    return patch.object(holders, "HOLDER_COUNT", 2)
 
 
 def remove_boot_nonce():
@@ -71,8 +71,8 @@ def remove_quorums():
     """After the bootstrap, whichever members can reach each other publish the next version."""
     with (
         patch.object(Tally, "has_confirmed_majority", lambda tally: tally.confirmed_count > 0),
-        patch.object(candidates, "count_required_members", lambda _: WITNESS_COUNT),
-        patch.object(successors, "lacks_majority", lambda _: False),
-        patch.object(candidates, "count_required_updates", lambda *_: WITNESS_COUNT),
+        patch.object(candidates, "count_required_members", lambda _: HOLDER_COUNT),
+        patch.object(next_record, "lacks_majority", lambda _: False),
+        patch.object(candidates, "count_required_updates", lambda *_: HOLDER_COUNT),
     ):
         yield

@@ -84,7 +84,7 @@ def count_archive_bytes(fleet, node, device_id):
     """Return the bytes of all rows that are never deleted, and of those for other witnesses."""
     with open_snapshot(fleet.get_directory(node) / "data") as store:
         rows = [row for prefix in ARCHIVE_PREFIXES for row in store.scan_prefix(prefix)]
-        versions = [saved.version for saved in list_versions(store) if device_id in saved.witnesses]
+        versions = [saved.version for saved in list_versions(store) if device_id in saved.holders]
     names = {version.model_hash for version in versions}
     names |= {version.version.to_bytes(8) + version.cluster_id.encode() for version in versions}
     other_rows = [row for row in rows if row[0].split(b"/", 2)[2] not in names]

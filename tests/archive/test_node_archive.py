@@ -16,10 +16,10 @@ from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_
 from meshfl.simulator.store import MemoryStore
 
 
-def build_version(round_number, first_number=0, cluster_id="c1", witnesses=("a", "b", "c")):
+def build_version(round_number, first_number=0, cluster_id="c1", holders=("a", "b", "c")):
     model = b"model %d" % round_number
     version = Version(cluster_id, first_number + round_number, round_number, compute_hash(model))
-    return ArchivedVersion(version, witnesses, 0.5, model)
+    return ArchivedVersion(version, holders, 0.5, model)
 
 
 def open_archive(store):
@@ -90,19 +90,19 @@ def test_a_version_whose_model_is_lost_leaves_the_index_and_hides_no_other(is_in
 @pytest.mark.parametrize("index_format", [None, b"2", b"3"])
 def test_each_version_of_an_earlier_release_gets_holders_and_enters_the_index(index_format):
     store = build_unindexed_store(
-        [build_version(1), build_version(2, witnesses=()), build_version(3, witnesses=())]
+        [build_version(1), build_version(2, holders=()), build_version(3, holders=())]
     )
     named_key = layout.NAMED_PREFIX + layout.build_version_name(2, "c1")
     stale_key = layout.INDEX_PREFIX + b"rounds/c1"
     store.write_batch(
-        {named_key: layout.encode_witnesses(("x", "y", "z")), layout.INDEX_PREFIX: index_format}
+        {named_key: layout.encode_holders(("x", "y", "z")), layout.INDEX_PREFIX: index_format}
         | {stale_key: BitMap(range(9)).serialize()}
         | build_final_round_rows({"c0": 7})
     )
     open_archive(store)
     archive = open_archive(store)
-    witnesses = [stored.witnesses for stored in layout.list_versions(store)]
-    assert witnesses == [("a", "b", "c"), ("x", "y", "z"), ("own",)]
+    holders = [stored.holders for stored in layout.list_versions(store)]
+    assert holders == [("a", "b", "c"), ("x", "y", "z"), ("own",)]
     assert (archive.rounds, archive.final_rounds) == ({"c1": BitMap([1, 2, 3])}, {"c0": 7})
     assert store.read_value(stale_key) is None
 
@@ -120,7 +120,7 @@ def test_an_idle_node_writes_its_new_index():
 def store_candidate(store, head):
     archive, model = open_archive(store), open_model(b"candidate")
     base = build_epoch(head.version, range(3), clusters=(ClusterEntry(head, 3),))
-    version = head.build_successor(base.number + 1, model.hash)
+    version = head.build_next_version(base.number + 1, model.hash)
     archive.add_candidate(base, version, model, "own")
     write_archive(store, archive)
     return version
@@ -151,5 +151,5 @@ def test_a_salvaged_version_names_no_false_holder():
     store.write_batch({holders_key: None, layout.INDEX_PREFIX: None})
     for repaired in (MemoryStore(layout.select_complete_versions(store.take_snapshot())), store):
         (salvaged,) = read_rounds(open_archive(repaired), c1=[1])
-        assert set(salvaged.witnesses) <= set(versions[0].witnesses)
+        assert set(salvaged.holders) <= set(versions[0].holders)
         assert salvaged.model == versions[0].model

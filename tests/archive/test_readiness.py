@@ -13,7 +13,7 @@ from pyroaring import BitMap
 from meshfl.archive import readiness
 from meshfl.archive.replica_plan import ChainInputs, plan_chains
 from meshfl.archive.reports import build_report, merge_reports
-from meshfl.archive.wire.reports import Witness
+from meshfl.archive.wire.reports import VersionHolder
 from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.protocol.locations import build_location
 from meshfl.protocol.records import (
@@ -59,9 +59,11 @@ def run_epoch(random, nodes, present, head):
     )
     clusters, holders = head.record.clusters if random.random() < 0.97 else (), {}
     if clusters and random.random() < 0.5:
-        version = clusters[0].head.build_successor(head.number + 1, b"model")
+        version = clusters[0].head.build_next_version(head.number + 1, b"model")
         clusters, holder_nodes = (ClusterEntry(version, 3),), random.sample(present, 3)
-        holders["c1"] = [Witness(str(node.index), node.location, True) for node in holder_nodes]
+        holders["c1"] = [
+            VersionHolder(str(node.index), node.location, True) for node in holder_nodes
+        ]
         for node in holder_nodes:
             node.archive.rounds["c1"].add(version.round)
     final_rounds = list_final_rounds(inputs.report.coverage, head, clusters)

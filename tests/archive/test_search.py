@@ -25,7 +25,7 @@ def test_a_search_prefers_the_copy_that_knows_all_holders(holder_lists):
     own, other = (ArchivedVersion(Version("c1", 1, 1), tuple(h), 0.5, b"") for h in holder_lists)
     search, replies = start_leaf_search(own)
     search.handle_reply(7, SearchReply(0, (other,)))
-    assert [archived.witnesses for archived in replies[0].versions] == [tuple("abc")]
+    assert [archived.holders for archived in replies[0].versions] == [tuple("abc")]
 
 
 def test_a_search_ends_when_its_last_link_goes_down():

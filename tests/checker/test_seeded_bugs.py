@@ -72,7 +72,7 @@ def verify_plan(plan):
     [
         (unsafe_variants.vote_before_fsync, plan_faults, {"vote_before_fsync"}),
         (unsafe_variants.shorten_quorum, plan_even_split, {"no_quorum"}),
-        (unsafe_variants.require_two_witnesses, plan_faults, {"too_few_witnesses"}),
+        (unsafe_variants.require_two_holders, plan_faults, {"too_few_witnesses"}),
         (
             unsafe_variants.remove_boot_nonce,
             plan_old_disk,

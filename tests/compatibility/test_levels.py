@@ -8,9 +8,9 @@ from msgspec.structs import astuple, replace
 
 from meshfl.consensus.acceptor import Acceptor
 from meshfl.consensus.events import Accept, StartPrepare, VotesReceived
+from meshfl.consensus.next_record import find_next_record_error
 from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import VoterStatus, encode_vote
-from meshfl.consensus.successors import find_successor_error
 from meshfl.mesh.reparenting import Reparenting
 from meshfl.node.changes import compute_chain_hash, open_change, sign_change, skip_verification
 from meshfl.protocol import levels, records
@@ -83,7 +83,7 @@ def test_a_proposer_that_finds_a_record_above_its_level_steps_down():
 
 def test_the_level_never_falls():
     lowered = build_epoch(1, [0], parent=HEAD, level=LEVEL - 1)
-    assert "lowers the protocol level" in find_successor_error(HEAD, lowered)
+    assert "lowers the protocol level" in find_next_record_error(HEAD, lowered)
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])

@@ -5,8 +5,8 @@ from pyroaring import BitMap
 
 from meshfl.consensus.forks import is_conflicting
 from meshfl.consensus.generations import supersedes_epoch
+from meshfl.consensus.next_record import find_next_record_error
 from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
-from meshfl.consensus.successors import find_successor_error
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_bundle
 
 FIRST_EPOCH = 10**12
@@ -55,15 +55,15 @@ def test_a_generation_supersedes_the_descendants_of_its_parent_but_no_earlier_fo
     skipped = extend_chain(parent, 6, table=b"\0\0\1")
     for epoch in (skipped, extend_chain(skipped, 7), extend_chain(parent, 8, 600_000)):
         assert supersedes_epoch(first, epoch) and not is_conflicting(epoch, later)
-        assert find_successor_error(epoch, first) is None
-        assert find_successor_error(epoch, later)
+        assert find_next_record_error(epoch, first) is None
+        assert find_next_record_error(epoch, later)
         assert open_bundle(later.build_bundle(epoch.number), epoch).hash == later.hash
     for epoch in (sibling, extend_chain(sibling, 9), extend_chain(common, 10, 600_000)):
         assert not supersedes_epoch(first, epoch) and is_conflicting(epoch, later)
-        assert find_successor_error(epoch, first)
+        assert find_next_record_error(epoch, first)
 
 
 def test_a_generation_continues_no_cluster():
     parent = extend_chain(build_epoch(0, range(3)), 1)
     first = extend_chain(parent, 2, FIRST_EPOCH, starts_generation=True)
-    assert "continues cluster c1" in find_successor_error(parent, first)
+    assert "continues cluster c1" in find_next_record_error(parent, first)

@@ -79,7 +79,7 @@ def test_a_replaced_state_still_archives_its_saved_version():
     storage.queue_state(0, build_state(1))
     storage.queue_state(0, build_state(2))
     write_queued_states(store, storage)
-    assert [v.witnesses for v in layout.list_versions(store)] == [("a", "b", "c")] * 2
+    assert [v.holders for v in layout.list_versions(store)] == [("a", "b", "c")] * 2
 
 
 def test_a_failed_write_is_not_durable_and_is_retried():

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from benchmarks.many_machines import gaps, schedule
 from benchmarks.many_machines.simulate import SimulatedRun, measure_tree
-from meshfl.archive.witnesses import has_enough_witnesses
+from meshfl.archive.holders import has_enough_holders
 from meshfl.faults.actions import SetPaused
 from meshfl.mesh.runner import MIN_TIMEOUT_SECONDS
 from meshfl.mesh.waves import Waves
@@ -173,8 +173,8 @@ def test_a_new_root_retries_a_validation_without_enough_holders(monkeypatch):
         set_running(simulation, list_roots(simulation)[0], False)
         start_time, outcomes = simulation.time, [False, False]
         monkeypatch.setattr(
-            "meshfl.rounds.selection.has_enough_witnesses",
-            lambda *arguments: outcomes.pop() if outcomes else has_enough_witnesses(*arguments),
+            "meshfl.rounds.selection.has_enough_holders",
+            lambda *arguments: outcomes.pop() if outcomes else has_enough_holders(*arguments),
         )
         simulation.run_for(2)
         events = [entry.event for entry in simulation.entries if entry.time > start_time]

@@ -112,7 +112,7 @@ def list_unsearched_indexes(present):
     """Return the indexes that each census before a long pause omits, without a quorum."""
     port, runner = Mock(has_field_links=True, get_time=lambda: 0.0), Mock()
     waves, plans = Waves(port, hop_seconds=0.065), []
-    pacer = Pacer(port, Mock(is_successor=False), waves, runner, 900, plans.append, Mock())
+    pacer = Pacer(port, Mock(is_transfer_target=False), waves, runner, 900, plans.append, Mock())
     tally = Mock(
         present=present, voter_count=len(present), roster_size=2000, has_quorum=lambda: False
     )

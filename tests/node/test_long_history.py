@@ -20,7 +20,7 @@ MAX_GROWTH_BYTES = 15e6
 
 def add_versions(store):
     """Return the identifier of their cluster."""
-    template = next(stored for stored in list_versions(store) if stored.witnesses)
+    template = next(stored for stored in list_versions(store) if stored.holders)
     for start in ADDED_VERSIONS[::1000]:
         batch = {}
         for number in range(start, start + 1000):
@@ -28,7 +28,7 @@ def add_versions(store):
             version = replace(
                 template.version, version=number, round=number, model_hash=compute_hash(model)
             )
-            batch |= encode_version(ArchivedVersion(version, template.witnesses, 0.1, model))
+            batch |= encode_version(ArchivedVersion(version, template.holders, 0.1, model))
         store.write_batch(batch)
     return template.version.cluster_id
 

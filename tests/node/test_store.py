@@ -203,7 +203,7 @@ def test_version_pages_match_the_full_listing(tmp_path, include_unsaved, limit):
         rows[b"host/saved/" + name] = msgpack.encode(["a", "b", "c"]) if number % 3 else None
     with SqliteStore(tmp_path / "store") as store:
         store.write_batch(rows)
-        expected = [s.version for s in list_versions(store) if s.witnesses or include_unsaved]
+        expected = [s.version for s in list_versions(store) if s.holders or include_unsaved]
         pages = asyncio.run(collect_pages(store))
     hashes = [version.record_hash for page in pages for version in page]
     assert hashes[::-1] == [version.record_hash.hex() for version in expected[::-1][:limit]]

@@ -207,7 +207,7 @@ def test_recovery_warns_of_a_candidate_whose_commit_no_survivor_has(create_fleet
     with SqliteStore(data_directory / "state.sqlite") as store:
         base = read_newest_epoch(store)
         numbers, head = (base.number, base.number + 1), base.record.clusters[0].head
-        for version in (head.build_successor(n, compute_hash(b"model")) for n in numbers):
+        for version in (head.build_next_version(n, compute_hash(b"model")) for n in numbers):
             candidate = Candidate(version, base.number, base.hash, "holder", b"model")
             store.write_batch({build_candidate_key(version): msgpack.encode(candidate)})
     result = run_command("recover", "--state", fleet.state, "--json")

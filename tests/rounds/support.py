@@ -60,7 +60,7 @@ def list_missing_copies(simulation, saves):
         for stored in list_versions(store):
             version = stored.version
             assert compute_hash(read_model(store, version.model_hash)) == version.model_hash
-            holders[version.cluster_id, version.version, stored.witnesses].add(node)
+            holders[version.cluster_id, version.version, stored.holders].add(node)
 
     def count_spread(nodes):
         return min(3, len(nodes)), min(3, len({domains[node] for node in nodes}))
@@ -106,7 +106,7 @@ def list_held_versions(simulation, nodes):
         (stored.version.cluster_id, stored.version.version)
         for store in stores
         for stored in list_versions(store)
-        if stored.witnesses and read_model(store, stored.version.model_hash)
+        if stored.holders and read_model(store, stored.version.model_hash)
     }
 
 

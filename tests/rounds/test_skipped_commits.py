@@ -72,7 +72,7 @@ def test_a_holder_that_skips_the_record_lists_its_version(profile, directive):
         for node in nodes:
             run_until_ready(simulation, node, timeout_seconds=60)
     for store in (open_disk(simulation, node) for node in nodes):
-        stored = [v.witnesses for v in list_versions(store) if v.version.version == save.version]
+        stored = [v.holders for v in list_versions(store) if v.version.version == save.version]
         assert stored == [save.witnesses]
         assert all(candidate.version.round > 4 for candidate in list_candidates(store))
     check_promises(simulation)

@@ -1,7 +1,7 @@
 import pytest
 
-from meshfl.archive.wire.reports import Witness
-from meshfl.archive.witnesses import has_enough_witnesses, select_witnesses
+from meshfl.archive.holders import has_enough_holders, select_holders
+from meshfl.archive.wire.reports import VersionHolder
 from meshfl.protocol.answers import ValidationResult
 from meshfl.protocol.records import ClusterEntry, Version
 from meshfl.protocol.round_messages import ValidationScope
@@ -10,18 +10,18 @@ from meshfl.rounds.wire.reports import ClusterSum, Comparison
 
 
 def test_non_members_add_failure_domains_but_do_not_replace_members():
-    members = [Witness(f"m{i}", 0, True) for i in range(5)]
-    others = [Witness(f"o{i}", i, False) for i in range(5)]
-    assert len(select_witnesses(others + members)) == 5
-    assert has_enough_witnesses(select_witnesses(others + members), range(5))
-    assert not has_enough_witnesses(select_witnesses(others + members[:2] * 2), range(5))
-    assert not has_enough_witnesses(select_witnesses(members), range(2))
-    assert has_enough_witnesses(select_witnesses(members), range(1))
+    members = [VersionHolder(f"m{i}", 0, True) for i in range(5)]
+    others = [VersionHolder(f"o{i}", i, False) for i in range(5)]
+    assert len(select_holders(others + members)) == 5
+    assert has_enough_holders(select_holders(others + members), range(5))
+    assert not has_enough_holders(select_holders(others + members[:2] * 2), range(5))
+    assert not has_enough_holders(select_holders(members), range(2))
+    assert has_enough_holders(select_holders(members), range(1))
 
 
 def test_members_in_distinct_domains_are_preferred():
-    witnesses = [Witness(f"m{i}", domain, True) for i, domain in enumerate([0, 0, 0, 1, 2])]
-    assert [w.location for w in select_witnesses(witnesses)] == [0, 1, 2]
+    holders = [VersionHolder(f"m{i}", domain, True) for i, domain in enumerate([0, 0, 0, 1, 2])]
+    assert [w.location for w in select_holders(holders)] == [0, 1, 2]
 
 
 @pytest.mark.parametrize(
@@ -40,8 +40,8 @@ def test_validation_picks_the_model_to_commit(losses, best_loss, expected):
     entry = ClusterEntry(Version("c1", 2, 1, b"head hash"), 3, best_hash=b"best hash")
     total = ClusterSum(0, 3, comparison=Comparison(1.0, best_loss, None))
     candidate_set = CandidateSet(entry, total, b"head", [b"candidate", b"blend"])
-    witnesses = tuple(Witness(f"m{i}", i, True) for i in range(3))
-    candidate_set.add_result(ValidationResult(0, witnesses, 1, losses), (0, 1, 2))
+    holders = tuple(VersionHolder(f"m{i}", i, True) for i in range(3))
+    candidate_set.add_result(ValidationResult(0, holders, 1, losses), (0, 1, 2))
     assert candidate_set.selection == expected
 
 
@@ -49,13 +49,13 @@ def test_validation_picks_the_model_to_commit(losses, best_loss, expected):
 def test_a_sample_of_under_three_members_is_repeated_with_a_larger_quota(scored_count):
     entry = ClusterEntry(Version("c1", 2, 1, b"head hash"), 100)
     candidate_set = CandidateSet(entry, ClusterSum(0, 100, 0, 100), b"head", [b"candidate"])
-    witnesses = tuple(Witness(f"m{i}", i, True) for i in range(3))
+    holders = tuple(VersionHolder(f"m{i}", i, True) for i in range(3))
     quota = candidate_set.build_group(ValidationScope.SAMPLE).quota
-    small_result = ValidationResult(0, witnesses, scored_count, (1.0, 0.9))
+    small_result = ValidationResult(0, holders, scored_count, (1.0, 0.9))
     candidate_set.add_result(small_result, (0, 1, 2))
     assert candidate_set.is_open
     assert candidate_set.build_group(ValidationScope.SAMPLE).quota > quota
-    candidate_set.add_result(ValidationResult(0, witnesses, 40, (40.0, 60.0)), (0, 1, 2))
+    candidate_set.add_result(ValidationResult(0, holders, 40, (40.0, 60.0)), (0, 1, 2))
     assert not candidate_set.is_open and candidate_set.selection.model == b"head"
     # No wider scope has more members, so this result is final.
     candidate_set.build_group(ValidationScope.MEMBERS)

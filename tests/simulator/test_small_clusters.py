@@ -59,7 +59,7 @@ def test_a_restarted_member_serves_although_too_few_have_history(history_count, 
 def test_a_cluster_without_enough_witnesses_reports_it(monkeypatch):
     with start_simulation(LightFleet(24, 4, 2)) as simulation:
         simulation.run_for(4)
-        monkeypatch.setattr("meshfl.rounds.selection.has_enough_witnesses", lambda *_: False)
+        monkeypatch.setattr("meshfl.rounds.selection.has_enough_holders", lambda *_: False)
         simulation.run_for(5)
         statuses = simulation.get_statuses().values()
         assert all(s.state == "paused" and "too few witnesses" in s.reason for s in statuses)

@@ -20,7 +20,7 @@ from meshfl.admin.placement import Coordinates, Integers, Topology, build_graph,
 from meshfl.admin.reliable_links import select_reliable_links
 from meshfl.admin.worker_processes import map_in_workers
 from meshfl.errors import InputError
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.readings.components import Mask, group_rows, label_components, split_links
 from meshfl.readings.link_survey import LinkSurvey
 
@@ -62,11 +62,11 @@ def divide_mesh(
     declared_names: Sequence[str] | None = None,
 ) -> MeshDivision:
     """`declared_names` is the column `region`. `region_size` divides those regions further."""
-    if region_size is not None and region_size < WITNESS_COUNT:
-        raise InputError(f"got region_size={region_size}, expected at least {WITNESS_COUNT}")
+    if region_size is not None and region_size < HOLDER_COUNT:
+        raise InputError(f"got region_size={region_size}, expected at least {HOLDER_COUNT}")
     device_count, links = len(fleet.device_ids), np.asarray(fleet.links).reshape(-1, 2)
     islands = label_components(device_count, links)
-    is_attached = np.bincount(islands)[islands] >= WITNESS_COUNT
+    is_attached = np.bincount(islands)[islands] >= HOLDER_COUNT
     if declared_names is None:
         parts = [("", rows) for rows in group_rows(islands, is_attached)]
         parts.sort(key=lambda part: -len(part[1]))
@@ -109,9 +109,9 @@ def _group_declared_rows(
                 f"the region {name!r} is not connected: no route within it joins {first_id!r} and "
                 f"{fleet.device_ids[detached_rows[0]]!r}; {remedy}"
             )
-        if len(rows) < WITNESS_COUNT:
+        if len(rows) < HOLDER_COUNT:
             raise InputError(
-                f"a version is saved on {WITNESS_COUNT} devices, but the region {name!r} of "
+                f"a version is saved on {HOLDER_COUNT} devices, but the region {name!r} of "
                 f"{first_id!r} connects only {len(rows)}; {remedy}"
             )
         parts.append((name, rows))
@@ -160,7 +160,7 @@ def _bisect_recursively(graph: Graph, rows: Integers, region_size: int) -> list[
     """`graph` is connected, and its vertices are `rows`."""
     part_count = int(len(rows) / region_size + 0.5)
     sides = _bisect_graph(graph, part_count // 2 / part_count) if part_count > 1 else []
-    if min(map(len, sides), default=0) < WITNESS_COUNT:
+    if min(map(len, sides), default=0) < HOLDER_COUNT:
         return [rows]
 
     def divide_side(number: int) -> list[Integers]:

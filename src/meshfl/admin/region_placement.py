@@ -22,7 +22,7 @@ from meshfl.admin.worker_processes import map_in_workers
 from meshfl.errors import InputError
 from meshfl.node.changes import format_node_name
 from meshfl.protocol.borders import BorderLink
-from meshfl.protocol.records import WITNESS_COUNT, build_epoch
+from meshfl.protocol.records import HOLDER_COUNT, build_epoch
 from meshfl.protocol.regions import ONLY_REGION, Region
 
 # Receives a region's identifiers by device index, and the indexes of each of its nodes.
@@ -170,13 +170,13 @@ def _allocate_nodes(meshes: list[RegionMesh], failure_domains: Sequence[int]) ->
             f"because a node serves one region; use between {len(meshes)} and {sum(sizes)} nodes"
         )
     counts = [0] * len(meshes)
-    # Each region first gets a node per witness. Then the most loaded nodes are relieved.
+    # Each region first gets a node per holder. Then the most loaded nodes are relieved.
     queue = [(0, -float(size), region) for region, size in enumerate(sizes)]
     heapq.heapify(queue)
     for _ in range(node_count):
         region = queue[0][2]
         count = counts[region] = counts[region] + 1
-        heapq.heapreplace(queue, (min(count, WITNESS_COUNT), -sizes[region] / count, region))
+        heapq.heapreplace(queue, (min(count, HOLDER_COUNT), -sizes[region] / count, region))
     domain_counts: Counter[int] = Counter()
     ranks = []
     for domain in failure_domains:

@@ -28,7 +28,7 @@ from meshfl.client.regions import describe_regions
 from meshfl.client.status import format_names
 from meshfl.errors import FieldError
 from meshfl.node.config import NodeEntry, is_provisioned, read_node_list
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.readings.identifiers import map_spellings, normalize_identifier
 
 # Each node's files list all regions, and the count of regions fixes their blocks of node numbers.
@@ -202,7 +202,7 @@ def _find_small_island(state: OperatorState, device_id: str) -> dict[int, list[i
     )
     labels = graph.label_components()
     members = np.flatnonzero(labels == labels[index]).tolist()
-    if len(members) >= WITNESS_COUNT or list_border_links(state.registry, members):
+    if len(members) >= HOLDER_COUNT or list_border_links(state.registry, members):
         return {}
     links = graph.links[labels[graph.links[:, 0]] == labels[index]]
     return {i: links[links[:, 1] == i, 0].tolist() for i in dict.fromkeys([index, *members])}

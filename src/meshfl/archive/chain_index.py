@@ -90,9 +90,9 @@ class ChainIndex:
                 if layout.read_model(store, stored.version.model_hash) is None:
                     continue
                 self._insert_version(stored.version)
-                if is_first and not stored.witnesses:
+                if is_first and not stored.holders:
                     named = store.read_value(layout.NAMED_PREFIX + name)
-                    holders = named or layout.encode_witnesses((device_id,))
+                    holders = named or layout.encode_holders((device_id,))
                     self._unwritten_rows[layout.SAVED_PREFIX + name] = holders
         for cluster_id in self.rounds:
             self._write_chain(cluster_id)

@@ -48,14 +48,14 @@ def judge_by_epoch(candidate: Candidate, epoch: Epoch) -> Outcome:
     if chain is not None and chain.final_hash == version.record_hash:
         return Outcome.COMMITTED
     # A final round proves no rejection: `meshfl recover` may have lacked the last epochs.
-    is_successor = epoch.record.parent_hash == candidate.base_hash and not epoch.starts_generation
-    return Outcome.REJECTED if is_successor else Outcome.UNDECIDED
+    is_next_record = epoch.record.parent_hash == candidate.base_hash and not epoch.starts_generation
+    return Outcome.REJECTED if is_next_record else Outcome.UNDECIDED
 
 
 def list_deciding_rounds(version: Version, epoch: Epoch) -> BitMap:
     """Return the rounds up to `epoch` by which to decide the candidate for `version`.
 
-    A successor does not name its parent's holders, so it counts only if no replica has the parent.
+    A version does not name its parent's holders, so it counts only if no replica has the parent.
     """
     chain = epoch.chains.get(version.cluster_id)
     if chain is None or version.version >= epoch.number:

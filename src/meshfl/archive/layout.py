@@ -73,7 +73,7 @@ MAX_VERSION_NAME = b"\xff"
 class StoredVersion(Struct, frozen=True):
     version: Version
     # Empty if a corruption lost them, or until a node has opened a store of release 0.4 or earlier.
-    witnesses: tuple[str, ...]
+    holders: tuple[str, ...]
     validation_loss: float | None = None
 
 
@@ -138,11 +138,11 @@ def read_version_page(
         rows = store.scan_range(start, stop, sys.maxsize, key_suffix=suffix)
         return {key.removeprefix(prefix): value for key, value in rows}
 
-    witnesses, losses = read_column(SAVED_PREFIX), read_column(_LOSS_PREFIX)
+    holders, losses = read_column(SAVED_PREFIX), read_column(_LOSS_PREFIX)
     return [
         StoredVersion(
             msgpack.decode(value, type=Version),
-            decode_witnesses(witnesses[name]) if name in witnesses else (),
+            decode_holders(holders[name]) if name in holders else (),
             msgpack.decode(losses[name], type=float) if name in losses else None,
         )
         for name, value in versions.items()
@@ -291,8 +291,8 @@ def encode_version(archived: ArchivedVersion) -> dict[bytes, bytes]:
     }
     if archived.validation_loss is not None:
         rows[_LOSS_PREFIX + name] = msgpack.encode(archived.validation_loss)
-    if archived.witnesses:
-        rows[SAVED_PREFIX + name] = encode_witnesses(archived.witnesses)
+    if archived.holders:
+        rows[SAVED_PREFIX + name] = encode_holders(archived.holders)
     return rows
 
 
@@ -306,20 +306,20 @@ def read_version(
     version = msgpack.decode(encoded, type=Version)
     if (model := read_value(MODEL_PREFIX + version.model_hash) if includes_model else b"") is None:
         return None
-    witnesses, loss = read_value(SAVED_PREFIX + name), read_value(_LOSS_PREFIX + name)
+    holders, loss = read_value(SAVED_PREFIX + name), read_value(_LOSS_PREFIX + name)
     return ArchivedVersion(
         version,
-        decode_witnesses(witnesses) if witnesses else (),
+        decode_holders(holders) if holders else (),
         msgpack.decode(loss, type=float) if loss else None,
         model,
     )
 
 
-def encode_witnesses(witnesses: tuple[str, ...]) -> bytes:
-    return msgpack.encode(witnesses)
+def encode_holders(holders: tuple[str, ...]) -> bytes:
+    return msgpack.encode(holders)
 
 
-def decode_witnesses(value: bytes) -> tuple[str, ...]:
+def decode_holders(value: bytes) -> tuple[str, ...]:
     return msgpack.decode(value, type=tuple[str, ...])
 
 

@@ -11,11 +11,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
-from meshfl.archive.wire.reports import ArchiveReport, Witness
+from meshfl.archive.wire.reports import ArchiveReport, VersionHolder
 from meshfl.archive.wire.round_coverage import decode_rounds, encode_rounds, list_due_rounds
 from meshfl.protocol.locations import SAFE_NODE_COUNT, select_locations
 from meshfl.protocol.records import (
-    WITNESS_COUNT,
+    HOLDER_COUNT,
     Chain,
     ChainReplica,
     ClusterEntry,
@@ -41,7 +41,7 @@ def plan_chains(
     head: Epoch,
     clusters: Sequence[ClusterEntry],
     final_rounds: FinalRounds,
-    holders: Mapping[str, Sequence[Witness]],
+    holders: Mapping[str, Sequence[VersionHolder]],
     inputs: ChainInputs,
 ) -> tuple[Chain, ...]:
     """`holders` are those of the new versions in `clusters`, by cluster identifier."""
@@ -53,7 +53,7 @@ def plan_chains(
             chain = replace(chain, holders=tuple(sorted(w.device_id for w in new_holders)))
         if cluster_id in head.cluster_indexes and cluster_id not in current_ids:
             chain = replace(chain, final_hash=head.get_head(cluster_id).record_hash)
-        candidates = (*(witness.location for witness in new_holders), *inputs.locations)
+        candidates = (*(holder.location for holder in new_holders), *inputs.locations)
         chain = replace(chain, replicas=_plan_replicas(chain, candidates, inputs))
         chains.append(_plan_gaps(chain, due_rounds.get(cluster_id, 0), inputs))
     return tuple(chains)
@@ -74,8 +74,8 @@ def _plan_replicas(
         and replica.device_index not in inputs.revoked
         and replica.absence_count + 1 < MAX_ABSENCE_COUNT
     ]
-    count = max(SAFE_NODE_COUNT, WITNESS_COUNT - len(absent), len(set(present)))
-    selected = select_locations((*present, *candidates), min(count, WITNESS_COUNT))
+    count = max(SAFE_NODE_COUNT, HOLDER_COUNT - len(absent), len(set(present)))
+    selected = select_locations((*present, *candidates), min(count, HOLDER_COUNT))
     if not indexes.keys() >= set(selected):
         # A new replica may miss the record that names it, so no other leaves before it reports.
         selected = tuple({*selected, *indexes})

@@ -126,9 +126,9 @@ class ArchiveSearch:
 def _merge_replies(request: SearchRequest, first: SearchReply, second: SearchReply) -> SearchReply:
     by_key = {version.key: version for version in first.versions}
     for version in second.versions:
-        # A node that decided a candidate by its successor knows only itself as a holder.
+        # A node that decided a candidate by the next version knows only itself as a holder.
         known = by_key.get(version.key, version)
-        by_key[version.key] = max(known, version, key=lambda archived: len(archived.witnesses))
+        by_key[version.key] = max(known, version, key=lambda archived: len(archived.holders))
     versions = [by_key[key] for key in sorted(by_key)]
     if isinstance(request, VersionQuery):
         versions = _select_newest(versions, request.max_count)

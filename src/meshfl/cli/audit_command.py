@@ -124,13 +124,13 @@ def count_attached_devices(fleet_directory: Path) -> int:
     """Count the devices on islands that are large enough to train."""
     import numpy as np
 
-    from meshfl.protocol.records import WITNESS_COUNT
+    from meshfl.protocol.records import HOLDER_COUNT
     from meshfl.readings.components import label_components
     from meshfl.readings.fleet import open_fleet
 
     fleet = open_fleet(fleet_directory)
     sizes = np.bincount(label_components(len(fleet.device_ids), fleet.links))
-    return int(sizes[sizes >= WITNESS_COUNT].sum())
+    return int(sizes[sizes >= HOLDER_COUNT].sum())
 
 
 def search_files(

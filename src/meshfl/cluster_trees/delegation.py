@@ -16,10 +16,10 @@ from random import Random
 
 from msgspec.structs import replace
 
-from meshfl.archive.witnesses import has_enough_witnesses
+from meshfl.archive.holders import has_enough_holders
 from meshfl.cluster_trees.wire.delegation import Choice, Outcome
 from meshfl.protocol.answers import ValidationResult
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, open_model
+from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry, open_model
 from meshfl.protocol.round_messages import ValidationGroup, ValidationScope
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.model_deltas import build_transfer
@@ -84,7 +84,7 @@ class Election:
         return self.route_clusters(totals, kept_routes)
 
     def _can_validate(self, child: int, total: ClusterSum) -> bool:
-        sample_size = max(WITNESS_COUNT, min(SAMPLE_SIZE, MIN_SAMPLE_SHARE * total.member_count))
+        sample_size = max(HOLDER_COUNT, min(SAMPLE_SIZE, MIN_SAMPLE_SHARE * total.member_count))
         return self.member_counts.get((child, total.cluster_index), 0) >= sample_size
 
 
@@ -93,11 +93,11 @@ class DelegatedSet(CandidateSet):
     """The proposer's view of an aggregator's choice. A further validation only finds holders."""
 
     def build_group(self, scope: ValidationScope) -> ValidationGroup:
-        return replace(super().build_group(scope), quota=2 * WITNESS_COUNT, score_stride=0)
+        return replace(super().build_group(scope), quota=2 * HOLDER_COUNT, score_stride=0)
 
     def add_result(self, result: ValidationResult, locations: tuple[int, ...]) -> None:
-        if has_enough_witnesses(result.witnesses, locations):
-            self.holders, self.is_open = result.witnesses, False
+        if has_enough_holders(result.holders, locations):
+            self.holders, self.is_open = result.holders, False
 
 
 def choose_donors(entries: Sequence[ClusterEntry], cluster_index: int) -> list[ClusterEntry]:

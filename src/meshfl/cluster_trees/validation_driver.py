@@ -15,7 +15,7 @@ from meshfl.cluster_trees.wire.delegation import Delegation
 from meshfl.device.validation import CandidateHandler, ValidationDriver
 from meshfl.mesh.runner import WaveKind
 from meshfl.protocol.answers import Answer, ValidationAnswer
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.protocol.round_messages import Validation, ValidationScope
 from meshfl.rounds.candidates import RoundInputs, build_candidate_sets
 from meshfl.rounds.selection import CandidateSet
@@ -53,7 +53,7 @@ class ClusterValidationDriver(ValidationDriver):
             for index, total in inputs.sums.items()
             if has_aggregators
             and collect.uses_cluster_trees
-            and total.member_count >= WITNESS_COUNT
+            and total.member_count >= HOLDER_COUNT
             # The aggregator itself may be at fault.
             and not inputs.entries[index].failure_count
             and index not in {*collect.substitutes, *inputs.forced_hashes}

@@ -7,7 +7,7 @@ be lost, duplicated, delayed and reordered.
 events          the inputs and requests of the proposer
 acceptor        promises, accepts and learns; releases a vote only after its write
 replica         an acceptor with confirmation, vouchers and the floor of served versions
-successors      which records may follow an epoch
+next_record     which records may follow an epoch
 majority        how many members a new version needs
 proposer        chooses ballots, recovers accepted records and decides
 promises        merges votes on their way to the proposer

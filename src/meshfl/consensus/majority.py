@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch
+from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry, Epoch
 
 
 def count_required_members(member_count: int) -> int:
-    """Return the smallest majority of `member_count` members that can also witness a version."""
-    return max(member_count // 2 + 1, WITNESS_COUNT)
+    """Return the smallest majority of `member_count` members that can also hold a version."""
+    return max(member_count // 2 + 1, HOLDER_COUNT)
 
 
 def lacks_majority(entry: ClusterEntry) -> bool:

@@ -40,7 +40,7 @@ def plan_roster(
 def update_roster(
     roster: AbstractBitMap, admitted: AbstractBitMap, revoked: AbstractBitMap
 ) -> AbstractBitMap:
-    """Return the successor of `roster`, which is never empty."""
+    """Return the roster after `roster`, which is never empty."""
     return (roster | admitted) - revoked or roster
 
 

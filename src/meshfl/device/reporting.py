@@ -3,7 +3,7 @@
 from meshfl.consensus.forks import ForkState
 from meshfl.device.cluster_pauses import describe_cluster_pause
 from meshfl.device.device import Device
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.protocol.status import NO_QUORUM, DeviceStatus, State
 
 
@@ -74,7 +74,7 @@ def _describe_state(device: Device, quorum_reason: str | None) -> tuple[State, s
     if durable.cluster_id is None:
         if durable.head.partition or durable.is_empty:
             return "recovering", quorum_reason or "waiting for 1 new epoch to confirm this device"
-        waiting = f"waiting for the first partition, which needs {WITNESS_COUNT} signatures"
+        waiting = f"waiting for the first partition, which needs {HOLDER_COUNT} signatures"
         return "bootstrapping", quorum_reason or waiting
     stall_reason = device.participant.stall_reasons.get(membership.cluster_index)
     reason = describe_cluster_pause(durable.head, durable.cluster_id, stall_reason)

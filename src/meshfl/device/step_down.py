@@ -64,12 +64,12 @@ class StepDown:
         self._failing_epoch_count = self._failing_epoch_count + 1 if is_failing else 0
         has_failed = bool(counts := select_repeated_failures(parent, epoch))
         # After an earlier step-down, this node is the root only if no other accepted the role.
-        lacks_successor = has_failed and platform.get_failed_proposer(now) is not None
+        lacks_replacement = has_failed and platform.get_failed_proposer(now) is not None
         if has_failed:
             platform.failed_proposer = FailedProposer(
                 self._port.index, now + FAILED_PROPOSER_SECONDS, counts
             )
-        if self._failing_epoch_count >= STEP_DOWN_EPOCH_COUNT or lacks_successor:
+        if self._failing_epoch_count >= STEP_DOWN_EPOCH_COUNT or lacks_replacement:
             succession.transfer_root(platform.failure_domain)
         elif self._was_unable or has_failed:
             self.transfer_role()

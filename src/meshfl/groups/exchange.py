@@ -21,10 +21,10 @@ from meshfl.groups.wire.messages import (
 from meshfl.groups.wire.reports import BorderReport, Contacts
 from meshfl.protocol.answers import CensusAnswer, CollectAnswer
 from meshfl.protocol.draws import draw_integer
-from meshfl.protocol.records import WITNESS_COUNT, Epoch
+from meshfl.protocol.records import HOLDER_COUNT, Epoch
 
 # One more than a version needs, as for any new cluster.
-MIN_ADOPTED_COUNT = WITNESS_COUNT + 1
+MIN_ADOPTED_COUNT = HOLDER_COUNT + 1
 # An adoption costs the region a round, so it adopts one group at most once in this many epochs.
 ADOPTION_INTERVAL = 96
 _CONTACT_INDEXES = {CatalogOffer: 0, ModelQuery: 1, ModelOffer: 2}

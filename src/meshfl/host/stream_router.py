@@ -87,7 +87,7 @@ class StreamRouter(Router):
         return frames
 
     def _drop_link(self, local: int, neighbor: int) -> None:
-        """A delayed packet would reset the link's successor at one end only."""
+        """A delayed packet would reset the next session of the link at one end only."""
         self.packets.discard_delayed(local, (neighbor,))
         super()._drop_link(local, neighbor)
 

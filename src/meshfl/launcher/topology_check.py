@@ -8,7 +8,7 @@ from meshfl.admin.placement import Integers
 from meshfl.admin.region_division import MeshDivision, RegionMesh, divide_mesh
 from meshfl.client.status import format_names
 from meshfl.errors import InputError
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.readings.components import label_components
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.identifiers import normalize_identifier, resolve_identifiers
@@ -26,9 +26,9 @@ def divide_fleet(fleet: Fleet, region_size: int | None = None) -> MeshDivision:
 def check_topology(fleet: Fleet, division: MeshDivision, *, requires_quorum: bool = True) -> None:
     """Raise InputError if there are too few devices, or if too many are on small islands."""
     device_count = len(fleet.device_ids)
-    if device_count < WITNESS_COUNT:
+    if device_count < HOLDER_COUNT:
         raise InputError(
-            f"a version is saved on {WITNESS_COUNT} devices, but {fleet.path} has only "
+            f"a version is saved on {HOLDER_COUNT} devices, but {fleet.path} has only "
             f"{device_count}; use a larger fleet"
         )
     connected_rows = [mesh.connected_rows for mesh in division.regions]
@@ -59,18 +59,18 @@ def select_first_voters(
     installed_ids = set(resolve_identifiers(installed_ids, fleet.device_ids))
     if unknown_ids := installed_ids.difference(fleet.device_ids):
         raise InputError(f"the installed device {min(unknown_ids)!r} is not in {fleet.path}")
-    if len(installed_ids) < WITNESS_COUNT:
-        raise InputError(f"at least {WITNESS_COUNT} devices must be installed")
+    if len(installed_ids) < HOLDER_COUNT:
+        raise InputError(f"at least {HOLDER_COUNT} devices must be installed")
     waiting_names = []
     for number, mesh in enumerate(division.regions):
         rows = _select_installed_rows(mesh, installed_ids)
-        if len(rows) >= WITNESS_COUNT or not mesh.name:
+        if len(rows) >= HOLDER_COUNT or not mesh.name:
             first_rows[number] = rows
         else:
             waiting_names.append(repr(mesh.name))
     if waiting_names:
         warnings.append(
-            f"under {WITNESS_COUNT} connected devices are installed in the regions "
+            f"under {HOLDER_COUNT} connected devices are installed in the regions "
             f"{format_names(waiting_names)}; each starts once more than three quarters of its "
             "devices run, or with `meshfl fleet start --region NAME`"
         )

@@ -23,7 +23,7 @@ from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.linear import PROFILE_INTERVAL_ROUNDS, LinearModel, is_initial_model
 from meshfl.learning.regression import clip_rows
 from meshfl.learning.window import LoadWindow, draw_private_noise
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.protocol.settings import FleetSettings
 
 # The adapter trains once between two profiles, and not before the linear stages have settled. Twice
@@ -106,7 +106,7 @@ class RefinedLinearModel(LinearModel):
         moments, fraction, gradient = self._split_adapter_update(parameters, mean_update)
         parameters = self._apply_linear_update(parameters, moments, device_count)
         count = round(fraction.item() * device_count)
-        if count < min(WITNESS_COUNT, device_count):
+        if count < min(HOLDER_COUNT, device_count):
             return parameters
         gradient = clip_rows(gradient[None] / fraction, MAX_GRADIENT_NORM)[0]
         step_count = int(np.clip(parameters[_STEP_TENSOR].item(), 0, MAX_STEP_COUNT))

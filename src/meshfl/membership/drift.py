@@ -3,7 +3,7 @@
 from meshfl.clustering import parameters
 from meshfl.clustering.partition import decode_partition
 from meshfl.membership.wire.reports import Survey
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch
+from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry, Epoch
 
 
 def may_repartition(present_count: int, head: Epoch) -> bool:
@@ -12,7 +12,7 @@ def may_repartition(present_count: int, head: Epoch) -> bool:
 
 def is_too_small(entry: ClusterEntry) -> bool:
     """Return whether all members answered, and are too few for a version."""
-    return entry.answered_count == entry.max_member_count < WITNESS_COUNT
+    return entry.answered_count == entry.max_member_count < HOLDER_COUNT
 
 
 class DriftMonitor:
@@ -37,7 +37,7 @@ class DriftMonitor:
             self._outlier_floor = survey.outlier_count
         new_outlier_count = survey.outlier_count - self._outlier_floor
         self.is_survey_due = may_repartition(present_count, head) and (
-            new_outlier_count >= max(WITNESS_COUNT, parameters.SURVEY_OUTLIER_SHARE * present_count)
+            new_outlier_count >= max(HOLDER_COUNT, parameters.SURVEY_OUTLIER_SHARE * present_count)
             or 2 * survey.refreshed_count > present_count
             or signature_count > parameters.SURVEY_FLEET_GROWTH * self._surveyed_count
             or any(map(is_too_small, head.record.clusters))

@@ -1,7 +1,7 @@
 """A cluster that is frozen, or lacks its majority, is locked.
 
 It keeps its identifier, chain, landmarks and members, whatever their signatures say. A device that
-joins it is a learner: it serves the head, but does not count toward the majority, train or witness.
+joins it is a learner: it serves the head, but does not count toward the majority, train or hold it.
 For example, 3 connected members of 10 and 12 learners commit no version.
 
 A device without a signature is in the largest cluster by default. As a member, it is provisional:
@@ -14,7 +14,7 @@ from enum import Enum, auto
 from meshfl.clustering.partition import decode_partition
 from meshfl.consensus.majority import lacks_majority
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch
+from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry, Epoch
 
 
 class Lock(Enum):
@@ -63,10 +63,10 @@ def select_closed_ids(head: Epoch, planned: bytes | None = None) -> set[str]:
 def admits_members(entry: ClusterEntry, policy: Policy) -> bool:
     """Return whether a device may join the cluster as a member.
 
-    A locked cluster admits members only if its majority is connected, but too small to witness a
+    A locked cluster admits members only if its majority is connected, but too small to hold a
     version. It could otherwise never commit one, although no absent member could outvote it.
     """
     if get_lock(entry, policy) is None:
         return True
     majority_count = min(entry.member_count // 2 + 1, entry.member_count)
-    return entry.answered_count in range(majority_count, WITNESS_COUNT)
+    return entry.answered_count in range(majority_count, HOLDER_COUNT)

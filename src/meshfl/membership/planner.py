@@ -32,7 +32,7 @@ from meshfl.membership.member_entries import Attendance, plan_members
 from meshfl.membership.wire.reports import Survey
 from meshfl.protocol.answers import CollectAnswer, get_survey
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version
+from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry, Epoch, Version
 from meshfl.protocol.votes import Votes
 
 
@@ -98,7 +98,7 @@ class MembershipPlanner:
         # A survey merges a cluster that lacks the history for its first model.
         self._drift.is_survey_due |= any(
             total.ineligible_count > 0
-            and total.member_count - total.ineligible_count < WITNESS_COUNT
+            and total.member_count - total.ineligible_count < HOLDER_COUNT
             for total in answer.training.sums
             if not head.record.clusters[total.cluster_index].head.model_hash
         )
@@ -141,7 +141,7 @@ class MembershipPlanner:
             else:
                 # The summary may hold signatures of a locked cluster, which the next one omits.
                 self._drift.is_survey_due = True
-        elif survey.outlier_count >= WITNESS_COUNT:
+        elif survey.outlier_count >= HOLDER_COUNT:
             # A survey of a former proposer may have omitted these clusters.
             self._drift.omitted_ids |= omitted_ids
         # A cluster that is no longer locked gets new landmarks before its members can move.

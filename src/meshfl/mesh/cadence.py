@@ -25,7 +25,7 @@ IDLE_CENSUS_COUNT = 8
 
 # On field links, a token bucket pays for the time of all waves, and a round starts early only if
 # the bucket holds its cost. It fills at this rate, and holds the credit or debt of one interval.
-# A long round is thus never early. It would precede the check-in, and miss most of a deep tree.
+# A long round is thus never early. It would precede the keepalives, and miss most of a deep tree.
 ROUND_DUTY_CYCLE = 0.04
 # During a rollout, rounds are this share of the interval apart, whatever the bucket holds. A round
 # that left a cluster without a version may be repeated as soon.
@@ -105,7 +105,7 @@ class FieldCadence(Cadence):
         self._charged_seconds, self._empty_time = 0.0, -math.inf
         # The end of the newest round that showed a rollout.
         self._rollout_time = -math.inf
-        # By the check-in time of each announced pause, the rounds that have started before it.
+        # By the keepalive time of each announced pause, the rounds that have started before it.
         self._early_round_counts: dict[float, int] = {}
 
     def set_round_interval(self, seconds: float) -> None:

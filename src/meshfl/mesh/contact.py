@@ -4,7 +4,7 @@ An idle field link is silent, so nothing else would use it. A link may lead to a
 
 - This device has restarted, and the link was in its tree at its last write, or its disk is blank.
   The neighbor may wait for a parent that has forgotten it. One pass suffices: a child that it
-  misses checks in before the next regular round, and is listed after an early one.
+  misses sends keepalives before the next regular round, and is listed after an early one.
 - It is *required*: a signed change has created it, so the neighbor may know neither the link nor
   this address. It forgets both with its disk, so the link is tried after each round of silence. So
   is a link that was down after the round interval had fallen, which the neighbor may not know.
@@ -95,7 +95,7 @@ class NeighborContact:
             self._schedule_batch(self._compute_pass_seconds())
 
     def search_absent(self, absent_bounds: Sequence[int], *, has_quorum: bool) -> None:
-        """With a quorum, one pass suffices: the absent devices check in after their pause."""
+        """With a quorum, one pass suffices: the absent devices probe after their pause."""
         is_new = not self._absent_bounds or self._has_quorum != has_quorum
         self._absent_bounds, self._has_quorum = absent_bounds, has_quorum
         self._census_time = self._port.get_time()

@@ -62,7 +62,7 @@ class FieldNeighbors(Neighbors):
         self._path_costs.clear()
         self.record_path_cost(parent, path_cost)
 
-    def has_poor_link(self, neighbor: int) -> bool:
+    def has_unstable_link(self, neighbor: int) -> bool:
         """Return whether the link costs more than two stalls do."""
         return (self._port.compute_link_cost(neighbor) or 0) > 2 * RETRY_COST
 

@@ -62,7 +62,7 @@ AWAITED_VOTE_SHARE = 0.1
 
 def _count_replies(answer: Answer) -> int:
     if isinstance(answer, ValidationAnswer):
-        return len({witness.device_id for result in answer.results for witness in result.witnesses})
+        return len({holder.device_id for result in answer.results for holder in result.holders})
     return len(count_votes(answer.votes.voters, NO_DEVICES).present) if answer.votes else 0
 
 
@@ -95,7 +95,7 @@ class WaveRunner:
         self._kind = WaveKind.CENSUS
         self.start_time = 0.0
         self._is_flushed = self._has_abandoned_writes = False
-        # The hash of the head whose successor's waves wait for writes.
+        # The hash of the head whose next record's waves wait for writes.
         self._slow_head_hash: bytes | None = None
         self._on_answer: Callable[[Answer], None] | None = None
         self._is_decided: Callable[[], bool] | None = None
@@ -146,7 +146,7 @@ class WaveRunner:
         self._has_abandoned_writes = False
         if self._waves.has_field_links:
             self.schedule_step(self._get_timeout(), self._abandon_writes)
-        elif self._tree.is_successor:
+        elif self._tree.is_transfer_target:
             self.schedule_step(MIN_TIMEOUT_SECONDS, self._probe_wave)
         else:
             # Only local work needs the timeout's fixed part.

@@ -64,7 +64,7 @@ class Succession:
         if self._waves.has_field_links or not tree.has_former_tree():
             return
         has_majority = 2 * self._waves.measure_subtree()[0] > tree.get_roster_size()
-        tree.is_successor = has_majority or tree.term > 0 or tree.root_rank == 0
+        tree.is_transfer_target = has_majority or tree.term > 0 or tree.root_rank == 0
         self._search_border(BorderSearch(node_hop_count=1))
 
     def handle_message(

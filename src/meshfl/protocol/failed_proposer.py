@@ -10,9 +10,9 @@ class FailedProposer:
     index: int
     # Until then, the node declines the proposer's role.
     end_time: float
-    # By cluster, the failure counts at the step-down, until a successor has failed as often.
+    # By cluster, the failure counts at the step-down, until its replacement has as many.
     failure_counts: dict[str, int]
-    # Whether one of those clusters has trained under a successor.
+    # Whether one of those clusters has trained under another proposer.
     is_confirmed: bool = False
 
     @property
@@ -20,7 +20,7 @@ class FailedProposer:
         return self.is_confirmed or bool(self.failure_counts)
 
     def review_epoch(self, epoch: Epoch) -> None:
-        """Forget the failures that went on under the successor, since they have another cause."""
+        """Forget the failures that went on under the next proposer: they have another cause."""
         for entry in epoch.record.clusters:
             if not entry.failure_count and entry.head.cluster_id in self.failure_counts:
                 self.is_confirmed = True

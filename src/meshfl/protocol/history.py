@@ -232,7 +232,7 @@ class WaveEnd(BaseEvent, frozen=True, tag="wave"):
     """The device, as root of a tree, closed a wave. meshfl.mesh.runner lists the kinds."""
 
     kind: str
-    # The distinct voters or witnesses in the answer. Up to release 0.3.0, it was `tree_size`.
+    # The distinct voters or holders in the answer. Up to release 0.3.0, it was `tree_size`.
     reply_count: int
     duration_seconds: float
     timed_out: bool

@@ -77,7 +77,7 @@ class StartGeneration(Struct, frozen=True, tag="generation"):
 
 
 class ResolveConflict(Struct, frozen=True, tag="resolve"):
-    """The first change of a term. Its chain replaces the one that the policy has followed."""
+    """Starts a term of the change log. Its chain replaces the one that the policy has followed."""
 
 
 class Activate(Struct, frozen=True, tag="activate"):
@@ -132,7 +132,7 @@ class Policy(Struct, frozen=True, array_like=True):
     freeze_exceptions: tuple[str, ...] = ()
     # The newest of each cluster, after any that were still pending when it was applied.
     rollbacks: tuple[Rollback, ...] = ()
-    # Those of the newest applied directive. Release 0.2 recorded no hash.
+    # The change log's hash and term at the newest applied directive. Release 0.2 had no hash.
     chain_hash: bytes = b""
     term: int = 0
     # In the order of their commits. `meshfl recover` selects no withdrawn version.

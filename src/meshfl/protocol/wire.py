@@ -4,12 +4,12 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 MAX_CLUSTER_COUNT = 64
 # Lists of failure domains hold one more than a version needs.
-MAX_DOMAIN_COUNT = WITNESS_COUNT + 1
+MAX_DOMAIN_COUNT = HOLDER_COUNT + 1
 NO_DEVICE = -1
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 53)]

@@ -71,7 +71,7 @@ class Aggregation(Protocol):
         """Return one device's update + (end - start), clipped like any update."""
 
     def build_candidate(self, model: bytes | None, update: bytes) -> bytes | None:
-        """Return the successor of `model` for a cluster's sum, or None if it is not finite."""
+        """Return the model after `model` for a cluster's sum, or None if it is not finite."""
 
     def build_damped_candidate(self, model: bytes, candidate: bytes, retry_count: int) -> bytes:
         """Return a shorter step from `model` toward `candidate`. It halves with each retry."""

@@ -1,1 +1,1 @@
-"""Training rounds: gossip, sums, candidates, validation, witnesses and model cache (sans-IO)."""
+"""Training rounds: gossip, sums, candidates, validation, holders and model cache (sans-IO)."""

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 from meshfl.consensus.majority import count_required_members
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
+from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry
 from meshfl.protocol.workload import (
     MODEL_ERRORS,
     Aggregation,
@@ -44,7 +44,7 @@ def is_exchange_due(entry: ClusterEntry, cluster_index: int, interval_rounds: in
 def build_candidate_sets(
     inputs: RoundInputs, models: ModelCache, platform: Platform
 ) -> list[CandidateSet]:
-    """Return a candidate set for each cluster with enough answering members to witness a model.
+    """Return a candidate set for each cluster with enough answering members to hold a model.
 
     A blend uses the other clusters' candidates, and the cached heads of those without a sum here.
     """
@@ -53,7 +53,7 @@ def build_candidate_sets(
     candidate_sets = []
     for cluster_index, entry in enumerate(entries):
         total = sums.get(cluster_index)
-        if total is None or total.member_count < WITNESS_COUNT:
+        if total is None or total.member_count < HOLDER_COUNT:
             continue
         if total.base_model is not None:
             models.add_model(total.base_model)

@@ -11,8 +11,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from meshfl.archive.wire.reports import Witness
-from meshfl.archive.witnesses import has_enough_witnesses
+from meshfl.archive.holders import has_enough_holders
+from meshfl.archive.wire.reports import VersionHolder
 from meshfl.protocol.answers import ValidationResult
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.records import ClusterEntry, compute_hash
@@ -55,7 +55,7 @@ class RoundOutcome(NamedTuple):
     # By cluster index, CandidateSet.has_failed where it is known.
     failures: Mapping[int, bool]
     # By cluster identifier, the devices that have stored each selection.
-    holders: Mapping[str, tuple[Witness, ...]]
+    holders: Mapping[str, tuple[VersionHolder, ...]]
 
 
 @dataclass
@@ -86,8 +86,8 @@ class CandidateSet:
     attempt_count: int = 0
     # Of the newest call.
     scope: ValidationScope = ValidationScope.SAMPLE
-    # Enough devices to witness a version, which have stored the models.
-    holders: tuple[Witness, ...] = ()
+    # Enough devices to hold a version, which have stored the models.
+    holders: tuple[VersionHolder, ...] = ()
     selection: Selection | None = None
     aggregator: int | None = None
     # Set if the collect wave had no comparison. The nearest members then score this model too.
@@ -114,9 +114,9 @@ class CandidateSet:
         return ValidationGroup(self.cluster_index, quota, model_hashes, stride)
 
     def add_result(self, result: ValidationResult, locations: tuple[int, ...]) -> None:
-        if not has_enough_witnesses(result.witnesses, locations):
+        if not has_enough_holders(result.holders, locations):
             return
-        self.holders, self.selection = result.witnesses, self._select_model(result)
+        self.holders, self.selection = result.holders, self._select_model(result)
         is_scored = result.scored_count + result.failed_count > 0
         self.is_open = bool(self.candidates) and self.selection is None and not is_scored
         has_raised = self.selection is None and result.failed_count > result.scored_count

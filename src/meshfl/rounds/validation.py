@@ -8,11 +8,11 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
-from meshfl.archive.witnesses import select_witnesses
+from meshfl.archive.holders import select_holders
 from meshfl.protocol.answers import ValidationResult
 from meshfl.protocol.locations import list_domains, select_locations
 from meshfl.protocol.mesh_messages import Beacon, Reply
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.protocol.round_messages import Validation, ValidationScope
 from meshfl.protocol.tree_view import Children
 from meshfl.rounds.member_distances import Distances, divide_quotas
@@ -73,7 +73,7 @@ def choose_domains(
 
     def list_locations(*subtrees: Beacon | Reply) -> tuple[int, ...]:
         others = (location for subtree in subtrees for location in subtree.subtree_domains)
-        return select_locations((*own_domains, *others), WITNESS_COUNT)
+        return select_locations((*own_domains, *others), HOLDER_COUNT)
 
     def rank_subtree(subtree: Beacon | Reply) -> tuple[int, int, int]:
         locations = list_locations(subtree)
@@ -93,7 +93,7 @@ def merge_validation_results(results: Iterable[ValidationResult]) -> tuple[Valid
 def _add_results(first: ValidationResult, second: ValidationResult) -> ValidationResult:
     return ValidationResult(
         first.cluster_index,
-        select_witnesses(first.witnesses + second.witnesses),
+        select_holders(first.holders + second.holders),
         first.scored_count + second.scored_count,
         tuple(map(sum, zip(*filter(None, (first.loss_sums, second.loss_sums)), strict=True))),
         first.failed_count + second.failed_count,

@@ -35,7 +35,7 @@ def plan_versions(
         entries[index] = replace(entries[index], failure_count=failure_count)
     for index, (model, validation_loss, best_hash) in outcome.selections.items():
         parent = entries[index].head
-        version = parent.build_successor(number, compute_hash(model))
+        version = parent.build_next_version(number, compute_hash(model))
         if policy.get_rollback(parent.cluster_id) != record.policy.get_rollback(parent.cluster_id):
             # Validation must not restore the model that the operator has just replaced.
             best_hash = b""

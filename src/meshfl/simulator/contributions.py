@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from meshfl.protocol.history import Decide, Propose, Save
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.rounds.sampling import compute_training_stride, is_sampled
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
 from meshfl.simulator.simulation import Simulation
@@ -86,7 +86,7 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
             yield f"{name} holds the update of device index {device} {weight} times"
         elif unsampled:
             yield f"{name} holds the update of device index {unsampled[0]}, which is not sampled"
-        elif len(weights) < WITNESS_COUNT or len(weights) <= _bound_half_sample(
+        elif len(weights) < HOLDER_COUNT or len(weights) <= _bound_half_sample(
             member_count, stride
         ):
             yield (

@@ -26,7 +26,7 @@ class ArchivedVersion(WireStruct, frozen=True):
     """A saved version with its holders and, on request, its model."""
 
     version: Version
-    witnesses: tuple[str, ...]
+    holders: tuple[str, ...]
     validation_loss: float | None
     # Empty in a listing.
     model: bytes

@@ -4,7 +4,7 @@ from meshfl.archive.wire.round_coverage import RoundCoverage
 from meshfl.protocol.wire import Count, WireStruct
 
 
-class Witness(WireStruct, frozen=True):
+class VersionHolder(WireStruct, frozen=True):
     """A device that has stored a validation's candidates, and so can be named a holder."""
 
     device_id: str

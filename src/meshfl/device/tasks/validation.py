@@ -2,7 +2,7 @@
 
 from itertools import chain
 
-from meshfl.archive.wire.reports import Witness
+from meshfl.archive.wire.reports import VersionHolder
 from meshfl.device.tasks.base import ANSWERED, ANSWERING_STATES, WaveTask
 from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult
 from meshfl.protocol.caches import ROUND_CACHES
@@ -16,11 +16,11 @@ from meshfl.rounds.validation import merge_validation_results
 
 
 @ROUND_CACHES.cache_results(4 * MAX_CLUSTER_COUNT)
-def _list_successors(
+def _list_next_versions(
     epoch: Epoch, number_step: int, cluster_index: int, model_hashes: tuple[bytes, ...]
 ) -> tuple[Version, ...]:
     parent, number = epoch.record.clusters[cluster_index].head, epoch.number + number_step
-    return tuple(parent.build_successor(number, model_hash) for model_hash in model_hashes)
+    return tuple(parent.build_next_version(number, model_hash) for model_hash in model_hashes)
 
 
 class ValidationTask(WaveTask[Validation]):
@@ -69,7 +69,7 @@ class ValidationTask(WaveTask[Validation]):
 
     def _list_versions(self, group: ValidationGroup) -> tuple[Version, ...]:
         """Return the versions that the next record may make of the models of `group`."""
-        return _list_successors(
+        return _list_next_versions(
             self.replica.head, self.request.number_step, group.cluster_index, group.model_hashes
         )
 
@@ -101,7 +101,7 @@ class ValidationTask(WaveTask[Validation]):
                 losses = outcome if isinstance(outcome, tuple) else ()
                 result = ValidationResult(
                     group.cluster_index,
-                    (Witness(device_id, platform.location, is_member),),
+                    (VersionHolder(device_id, platform.location, is_member),),
                     scored_count=int(bool(losses)),
                     loss_sums=losses,
                     failed_count=int(isinstance(outcome, JobError)),

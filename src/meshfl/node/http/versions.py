@@ -100,7 +100,7 @@ class VersionHandlers:
         versions = await self._query_mesh(
             VersionQuery(0, query.cluster_id, 0, query.max_version, query.limit)
         )
-        stored = (StoredVersion(v.version, v.witnesses, v.validation_loss) for v in versions)
+        stored = (StoredVersion(v.version, v.holders, v.validation_loss) for v in versions)
         return build_json(list(map(build_saved_version, stored)))
 
     async def _get_fleet_model(self, request: web.Request) -> web.Response:
@@ -194,7 +194,7 @@ async def _scan_versions(
         yield [
             stored
             for stored in page
-            if (stored.witnesses or query.include_unsaved)
+            if (stored.holders or query.include_unsaved)
             and cluster_id in (None, stored.version.cluster_id)
         ]
         await gate.wait_for_listing_turn()

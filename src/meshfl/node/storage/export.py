@@ -44,7 +44,7 @@ def describe_version(version: Version) -> dict[str, Any]:
 def build_saved_version(stored: StoredVersion) -> SavedVersion:
     return SavedVersion(
         **describe_version(stored.version),
-        witnesses=list(stored.witnesses),
+        witnesses=list(stored.holders),
         validation_loss=stored.validation_loss,
     )
 

@@ -9,7 +9,7 @@ from meshfl.protocol.records import ClusterEntry, Epoch
 
 
 @ROUND_CACHES.cache_results(64)
-def find_successor_error(head: Epoch, epoch: Epoch) -> str | None:
+def find_next_record_error(head: Epoch, epoch: Epoch) -> str | None:
     """Return why `epoch` cannot follow `head`, if so. The devices of a process share the result."""
     record = epoch.record
     if supersedes_epoch(epoch, head):
