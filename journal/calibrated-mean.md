@@ -29,12 +29,13 @@ The network and its quantiles stay, so no median changes. A second stage correct
 | The network | -6.2% / -10.1% | 1 | -2.9% / -6.1% | 1 | 1 |
 | The first perceptron alone | -4.6% / -6.5% | 1.000 / 1.002 | -2.5% / -5.5% | 0.994 / 0.994 | 1.001 / 0.989 |
 | The drift alone (meters weighted equally, from -7.7% / -11.6%) | -5.1% / -8.4% | 0.993 / 1.002 | -0.2% / -3.2% | 0.999 / 0.992 | 0.999 / 1.011 |
-| **Both, as shipped** | -1.5% / -3.7% | 0.998 / 1.011 | -1.0% / -3.6% | 0.998 / 0.991 | 0.993 / 1.005 |
+| **Both, as shipped** | -1.5% / -3.7% | 0.998 / 1.011 | -1.0% / -3.5% | 0.999 / 0.990 | 0.994 / 1.007 |
 
 The adapter's two terms against the bias are deleted, which also saves four passes of the network per gradient.
 
 The drift's constants were chosen on the tuning meters, which share their cold spell with the final ones. So the final bias is independent in the meters, but not in the weather.
-The shipped perceptron is one of seven runs that differ in the penalty and the steps. It was chosen because it fails no test that passed before; the others failed up to two, mostly
+The shipped perceptron is one of seven runs that differ in the penalty and the steps.
+It was trained just before the [sampled lags](live-cycle.md#with-the-analog-network) got their weights, so the command now gives a similar one, not the same. It was chosen because it fails no test that passed before; the others failed up to two, mostly
 by a few percent. Their totals of the households range from -1.5% to -2.5% at 4 leads.
 
 ## Rejected

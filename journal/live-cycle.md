@@ -197,3 +197,27 @@ python benchmarks/runtime/live_cycle.py --devices 25000 --nodes 2 --round-interv
 | 0.4.0 | 136 s | 12 and 15 s | 5 s | 7 / 49 ms | 37.0 kB |
 
 The cycle misses its target of 8 s, and the p99 its target of 25 ms. At 100 single forecasts a second per node, a cycle took up to 48 s, and some requests failed.
+
+## With the analog network
+
+The network made a batched forecast four times as slow as in release 0.4.0. A cycle of 12 s allows 960 µs per device, of which posting and forecasting may take 600.
+The profile was flat, so the first design removes work without changing a forecast, and the second compares fewer loads. Gains are per forecast at 4 leads, from a line profiler on a busy Zen 4.
+
+| Change | Gain by itself |
+|---|---|
+| Three quantiles of the whole history come from sorted blocks instead of a sort | 80 µs |
+| The neighbors are searched in the 20 groups with the closest members, and gaps are filled once | 35 µs |
+| A snapshot skips its array passes where the newest reading is valid and the meter is not coarse | 50 µs |
+| The error codes' screen and the bound need no sort and no copy per sign | 30 µs |
+| The autoregressions solve two blocks of half the size | 8 µs |
+| Chunks of 96 rows instead of 48 | 5%; nothing on a saturated machine |
+| The analogs' whole days in blocks of 8 rows, which fit the cache (not kept) | 35 µs |
+| **Their days at 32 of 96 lags** | About 100 µs, for 0% to 0.15% more error |
+| The same at 24 lags (not kept) | About 12 µs more, for up to 0.2% more error, and three tests failed |
+| The [calibration](calibrated-mean.md) | Costs 40 µs |
+
+At first a sampled lag counted for three steps even among the newest, so a lone spike raised a household's median by 107% instead of 61%. The newest 19 lags now count once each, which leaves 76%.
+
+In alternating runs, a forecast took 0.87 to 0.91 ms instead of 1.06 to 1.19 on a saturated machine, and about 0.53 instead of 0.69 on a less busy one. A single forecast and one of 96 leads gained nothing: the
+former takes about 15% longer, for the calibration's calls. In a node, a listing takes 0.78 ms per device, of which 0.06 ms is the scoring of live accuracy, and a post takes 0.03 ms. That **misses** 0.6 ms.
+No function that remains has over a tenth. Keeping their results between steps was not built: each reading changes the scale on which all of them depend.

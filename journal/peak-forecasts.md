@@ -84,3 +84,17 @@ what the probability adds is the choice of that trade-off. The method was chosen
 The peak adds about 0.07 ms of CPU time to a batched forecast of 4 steps, and 0.16 ms to one of 96 (`python benchmarks/forecasting/live_accuracy_cost.py --horizon H`).
 A node forecasts all its rated devices for each listing. With 3 nodes on three cores of a busy Intel Xeon machine and a horizon of 96, `meshfl overloads` takes
 0.5 s for 30 devices and 13 to 15 s for 12,000 (`python benchmarks/runtime/command_times.py overloads --devices N`). `meshfl device rate` takes 4.5 s for 400,000 devices.
+
+## Paths that follow the mean
+
+The large sums' peaks were too low because their steps were. The [calibrated mean](calibrated-mean.md) follows a drift, and the quantiles do not, so the paths now take the mean's level.
+Measured after 40 simulated rounds at 2,500 origins, on sums that the manual does not use; cells are as above.
+
+| Option | Sums of 30 to 300 | Substations |
+|---|---|---|
+| Paths around the median | 83.6% (70.5) | 96.2% (69.9) |
+| Around the mean | 85.8% (70.0) | 97.1% (74.7) |
+| **Around the mean for a load of one sign** | 85.8% (70.0) | 96.2% (69.9) |
+| Around the mean, then toward yesterday's peak plus the 90% quantile of its changes, by precision | 86.4% (71.4) | 96.4% (73.3) |
+
+The brackets here have the 90% quantile's loss only. The last option reaches 93.8% on the substations only if `peak_upper_kw` may lie below a step's `upper_kw`, which no distribution allows.

@@ -23,7 +23,7 @@ No test began to fail. The 10 kW keep a charger with a standby load of 5 W from 
 at the bounds of steps and has a standby load of under 3%: it is not forecast. Removing the codes from training without a condition delayed a new sensor's first signature.
 
 That price was too high: the rounding makes a load with 0.1% of noise exact, so a pump of 630 kW or a battery on a timer had an overload probability of 0. Comparing unrounded readings would
-let posted guesses reveal them. A code must now be 999, or at least 3,000 kW; other levels follow the rule for varying values. A steady load of 3 MW or more is still taken for a code.
+let posted guesses reveal them. A code must now be 999, or at least 3,000 kW; other levels follow the rule for varying values. A steady load of 3 MW or more was still taken for a code, so a code under 30 MW must now also be a register's limit: 999, 9999, 2^12 - 1 to 2^14 - 1, 3276.7 or 6553.5. A steady load within 0.5% of one of those, or above 30 MW, remains ambiguous.
 
 ## The second network
 
@@ -52,6 +52,8 @@ The guess that capacity and a training mix aimed at the failing series would rem
 A forecast of the second network took about 0.7 ms in a batch, a fifth less than one of the shipped network.
 
 ## The mean
+
+A [calibration](calibrated-mean.md) has since replaced the adapter's terms below.
 
 The bias is in the training, not in the real meters: on generated households the shipped network is 4 to 5% too low, and on generated bursts up to 30%.
 A likely cause is that an example's weight is the inverse square of its usual error, so a smooth load with a fault outweighs a spiky load that looks the same.
