@@ -181,7 +181,7 @@ def test_a_link_that_only_one_end_knows_is_tried_until_the_other_starts(round_se
         for index in (leaf, relay):
             simulation.apply_action(StopNode(get_node(simulation, index), "crash"))
         host = get_device_hosts(simulation)[successor]
-        host.add_link(successor, leaf, get_device(simulation, successor).port.get_time())
+        host.changes.add_link(successor, leaf, get_device(simulation, successor).port.get_time())
         simulation.run_for(max(100, 3 * round_seconds))
         send_packet, targets = host._packets._send_packet, []
 
@@ -284,7 +284,7 @@ def test_a_link_from_a_signed_change_is_probed_while_it_is_idle(round_seconds):
         simulation.run_for(round_seconds)
         local, neighbor, *_ = (i for i in range(6) if not get_device(simulation, i).waves.children)
         host, port = get_device_hosts(simulation)[local], get_device(simulation, local).port
-        for change_link in (host.remove_link, host.add_link):
+        for change_link in (host.changes.remove_link, host.changes.add_link):
             change_link(local, neighbor, port.get_time())
             set_running(simulation, local, True)
             simulation.run_for(1)

@@ -145,7 +145,7 @@ class Node:
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
             # The change that starts a later term may assign this node the recorded incarnation.
             is_term_known = self.host.newest_epoch.record.policy.term <= self.changes.term
-            if is_term_known and self.host.is_replaced():
+            if is_term_known and self.host.changes.is_replaced():
                 self.request_stop(self._build_revocation_error())
             self.credentials.reload_certificate()
             self.renewals.delete_revoked(self.changes.is_revoked)
@@ -261,7 +261,11 @@ class Node:
         host = self.host
         for spec in (spec for spec in specs if spec.index in host.specs):
             for neighbor in set(spec.neighbors) ^ set(host.specs[spec.index].neighbors):
-                change_link = host.add_link if neighbor in spec.neighbors else host.remove_link
+                change_link = (
+                    host.changes.add_link
+                    if neighbor in spec.neighbors
+                    else host.changes.remove_link
+                )
                 change_link(spec.index, neighbor, now)
 
     def _queue_branch_revocation(self, revocation: BranchRevocation) -> None:
@@ -280,12 +284,12 @@ class Node:
         if self.region.name:
             self._update_borders()
             self.transport.apply_access_rules()
-        self.host.request_roster_update(self.changes.incarnations, now)
+        self.host.changes.request_roster_update(self.changes.incarnations, now)
         self.driver.schedule_slice()
         if error := self._find_own_revocation():
             self.request_stop(error)
         elif not self.stopped.done():
-            self.host.adopt_incarnations(now)
+            self.host.changes.adopt_incarnations(now)
 
     def _update_borders(self) -> None:
         """Give the host and the transport the border links that follow from the changes."""
@@ -311,15 +315,15 @@ class Node:
             return
         self.device_indexes = {spec.device_id: index for index, spec in specs.items()}
         for index in host.specs.keys() - specs.keys():
-            host.remove_device(index, now)
-        host.discard_changes()
+            host.changes.remove_device(index, now)
+        host.changes.discard_changes()
         for index in self.changes.revoked_devices:
-            host.remove_device(index, now)
+            host.changes.remove_device(index, now)
         for index in specs.keys() - host.specs.keys():
-            host.add_device(specs[index], now)
+            host.changes.add_device(specs[index], now)
         self._update_links(specs.values(), now)
         for sequence, directive in self.changes.directives.items():
-            host.add_directive(sequence, directive, now)
+            host.changes.add_directive(sequence, directive, now)
 
     def _register_device(self, spec: DeviceSpec) -> None:
         if self._device_ids.setdefault(spec.index, spec.device_id) != spec.device_id:
@@ -437,17 +441,19 @@ class Node:
             case Enrollment() if change.spec.index not in self.changes.revoked_devices:
                 self._apply_enrollment(change, now)
             case DeviceReset() if change.index in self.host.specs:
-                self.host.reset_device(change.index, now)
+                self.host.changes.reset_device(change.index, now)
             case DeviceRevocation():
                 if spec := self.host.specs.get(change.index):
                     del self.device_indexes[spec.device_id]
-                self.host.remove_device(change.index, now)
+                self.host.changes.remove_device(change.index, now)
             case PolicyChange():
-                self.host.add_directive(
+                self.host.changes.add_directive(
                     change.sequence, self.changes.directives[change.sequence], now
                 )
             case LinkChange():
-                change_link = self.host.add_link if change.is_added else self.host.remove_link
+                change_link = (
+                    self.host.changes.add_link if change.is_added else self.host.changes.remove_link
+                )
                 for local, neighbor in (change.devices, change.devices[::-1]):
                     if local in self.host.specs:
                         change_link(local, neighbor, now)
@@ -457,11 +463,11 @@ class Node:
         spec = replace(change.spec, neighbors=neighbors)
         if change.node != self.config.name:
             for neighbor in self.host.specs.keys() & neighbors:
-                self.host.add_link(neighbor, spec.index, now)
+                self.host.changes.add_link(neighbor, spec.index, now)
             return
         try:
             self._register_device(spec)
         except MeshflError as error:
             self.request_stop(error)
             return
-        self.host.add_device(spec, now)
+        self.host.changes.add_device(spec, now)

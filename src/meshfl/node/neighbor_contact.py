@@ -43,5 +43,5 @@ def contact_neighbors(
 ) -> None:
     """Pass the new links to meshfl.mesh.contact, which tries each until it is answered."""
     for local, neighbor in list_new_links(provisioning, driver.host.specs.values(), changed_links):
-        driver.host.require_link(local, neighbor, driver.get_time())
+        driver.host.changes.require_link(local, neighbor, driver.get_time())
     driver.schedule_slice()

@@ -34,16 +34,18 @@ class NodeChanges(ABC):
         changes = list(filter(None, map(log.add_change, signed_changes)))
         for change in changes:
             if isinstance(change, PolicyChange):
-                self._host.add_directive(change.sequence, log.directives[change.sequence], now)
+                self._host.changes.add_directive(
+                    change.sequence, log.directives[change.sequence], now
+                )
             for index in decode_set(change.devices) if isinstance(change, RevocationSet) else ():
-                self._host.remove_device(index, now)
+                self._host.changes.remove_device(index, now)
         if changes:
             self.request_roster_update(now)
             with suppress(StorageError):
                 self._store.write_batch(build_replacement_batch(self._store, self.signed_changes))
 
     def request_roster_update(self, now: float) -> None:
-        self._host.request_roster_update(self._log.incarnations, now)
+        self._host.changes.request_roster_update(self._log.incarnations, now)
 
     @abstractmethod
     def post_changes(self, post: PostChanges, now: float) -> None: ...

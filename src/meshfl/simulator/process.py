@@ -276,7 +276,7 @@ class SimulatedProcess:
             case Enroll():
                 self._enroll_device(event)
             case Revoke():
-                self.host.remove_device(event.index, self._now)
+                self.host.changes.remove_device(event.index, self._now)
                 self._changes.request_roster_update(self._now)
 
     def _set_connection(self, peer: Peer, connection_id: int | None) -> None:
@@ -309,10 +309,10 @@ class SimulatedProcess:
         host, spec = self.host, enrollment.spec
         peer = self._connections.peers.get(enrollment.node)
         if peer is None:
-            host.add_device(spec, self._now)
+            host.changes.add_device(spec, self._now)
             return
         for neighbor in spec.neighbors:
             if neighbor in host.specs:
-                host.add_link(neighbor, spec.index, self._now)
+                host.changes.add_link(neighbor, spec.index, self._now)
         if peer.connection_id is not None:
             host.connect_peer(peer.name, peer.devices, self._now)

@@ -126,7 +126,7 @@ class RadioChanges(NodeChanges):
             if device < initial_count:
                 neighbors = tuple(index for index in neighbors if index >= initial_count)
             for neighbor in neighbors:
-                self._host.require_link(device, neighbor, self._now)
+                self._host.changes.require_link(device, neighbor, self._now)
 
     def _get_holder(self, device: int) -> Holder:
         return Holder(get_node_number(self._connections.placement, device), device)
