@@ -31,7 +31,7 @@ def ignore_call(*_):
 RULES = {
     "none": {},
     "link-costs": {"mesh.link_quality.LinkQuality.compute_cost": lambda *_: HOP_COST},
-    "parent-samples": {"mesh.tree.Tree._sample_parent": ignore_call},
+    "parent-samples": {"mesh.field_tree.FieldTree._sample_parent": ignore_call},
     "better-parents": {"mesh.reparenting.Reparenting.improve_parent": ignore_call},
     "parent-probes": {"mesh.monitor.LinkMonitor._probe_parent": ignore_call},
     "child-probes": {"mesh.monitor.LinkMonitor._probe_silent": ignore_call},

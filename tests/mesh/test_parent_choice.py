@@ -5,11 +5,11 @@ from unittest.mock import Mock
 import pytest
 
 from meshfl.mesh.field_neighbors import FieldNeighbors
+from meshfl.mesh.field_tree import FieldTree
 from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, RETRY_COST, LinkQuality
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.repair import Repair
 from meshfl.mesh.reparenting import Reparenting
-from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.mesh_messages import Beacon, PathRequest, Reply
 from meshfl.protocol.settings import DeviceSpec
@@ -95,7 +95,9 @@ def test_a_poor_link_that_returns_is_used_only_after_a_search(stall_count, is_da
     port.compute_link_cost.return_value = HOP_COST + stall_count * RETRY_COST
     waves = Waves(port, hop_seconds=0.065)
     listener = Mock(get_head=lambda: Mock(number=1, roster=range(100)))
-    tree = Tree(port, waves, listener, DeviceSpec(0, "d0", (UPLINK,), 9, uplinks=(UPLINK,)), 100)
+    tree = FieldTree(
+        port, waves, listener, DeviceSpec(0, "d0", (UPLINK,), 9, uplinks=(UPLINK,)), 100
+    )
     tree.start([UPLINK])
     tree.handle_beacon(UPLINK, build_beacon(TREE_ID))
     tree.handle_link_down(UPLINK)

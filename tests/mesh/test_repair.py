@@ -1,7 +1,7 @@
 from unittest.mock import Mock
 
+from meshfl.mesh.field_tree import FieldTree
 from meshfl.mesh.repair import Repair
-from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.mesh_messages import Beacon, PathReply, PathRequest
 from meshfl.protocol.settings import DeviceSpec
@@ -49,7 +49,7 @@ def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_ele
     spec = DeviceSpec(0, "leaf", (parent, orphan), 5, uplinks=(parent,))
     waves = Waves(port, hop_seconds=0.065)
     listener = Mock(get_head=lambda: Mock(number=0, roster=range(3)))
-    tree = Tree(port, waves, listener, spec, boot_nonce=1000)
+    tree = FieldTree(port, waves, listener, spec, boot_nonce=1000)
     tree.start(spec.neighbors)
     tree.handle_beacon(parent, build_beacon(tree_id=1, term=1))
     tree.handle_beacon(parent, build_beacon(tree_id=2, term=0))

@@ -20,6 +20,7 @@ from meshfl.host.link_hints import LinkHints
 from meshfl.host.port import DevicePort, HostQueues
 from meshfl.host.sealing import SealExchange
 from meshfl.host.teardown import release_device
+from meshfl.mesh.field_tree import FieldTree
 from meshfl.protocol import history
 from meshfl.protocol.workload import Platform, format_traceback
 from meshfl.weather.node_stores import WeatherStores
@@ -158,7 +159,7 @@ class DeviceSupervisor:
             )
             self.ports[index], self.devices[index] = port, device
             self.failures.clear_failure(index)
-            if port.has_field_links:
+            if isinstance(device.tree, FieldTree):
                 device.tree.former_links = self._link_hints.restore_links(spec, self._queues.now)
             device.start(routes)
             if index in self._new_devices:

@@ -12,7 +12,7 @@ def release_device(device: Device) -> None:
 
     No method of `device` may be running, or be called afterwards.
     """
-    for component in (
+    components: tuple[object, ...] = (
         device.tree,
         device.waves,
         device.replica,
@@ -20,7 +20,9 @@ def release_device(device: Device) -> None:
         device.participant,
         device.chain,
         device,
-    ):
-        for name in getattr(component, "__slots__", ()):
-            if hasattr(component, name):
-                delattr(component, name)
+    )
+    for component in components:
+        for base in type(component).__mro__:
+            for name in base.__dict__.get("__slots__", ()):
+                if hasattr(component, name):
+                    delattr(component, name)
