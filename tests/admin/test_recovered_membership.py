@@ -11,8 +11,9 @@ from meshfl.clustering.partition import decode_partition, plan_partition
 from meshfl.membership.generation_plan import restrict_member_table
 from meshfl.membership.member_entries import Attendance, plan_members
 from meshfl.membership.membership import Membership
+from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch, encode_indexes
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from tests.clustering.point_clouds import draw_groups, summarize_fleet
 
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from meshfl.checker.verify import verify_entries, verify_histories
 from meshfl.errors import InputError
 from meshfl.protocol import history as events
-from meshfl.protocol.records import encode_indexes
+from meshfl.protocol.index_sets import encode_indexes
 from tests.checker.scripted_history import (
     DEVICES,
     ROSTER,

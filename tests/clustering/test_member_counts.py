@@ -4,8 +4,9 @@ from pyroaring import BitMap
 from meshfl.consensus.majority import lacks_majority, may_regain_majority
 from meshfl.membership.member_entries import Attendance, plan_members
 from meshfl.membership.table_updates import select_labeled
+from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.member_table import UNKNOWN
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch, encode_indexes
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 
 
 def build_head(table, *entries, unsurveyed=None):

@@ -7,8 +7,9 @@ from meshfl.clustering.encoding import DIMENSION
 from meshfl.clustering.partition import decode_partition, plan_partition, set_estimate_epoch
 from meshfl.membership.attendance import add_attendance
 from meshfl.membership.membership import Membership
+from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.member_table import UNKNOWN
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch, encode_indexes
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from meshfl.protocol.votes import Votes
 from meshfl.simulator.light_fleet import compute_signature_pool
 from tests.clustering.point_clouds import summarize_fleet

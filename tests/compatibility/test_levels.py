@@ -13,11 +13,12 @@ from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import VoterStatus, encode_vote
 from meshfl.mesh.reparenting import Reparenting
 from meshfl.node.changes import compute_chain_hash, open_change, sign_change, skip_verification
-from meshfl.protocol import levels, records
+from meshfl.protocol import bundles, levels, records
+from meshfl.protocol.bundles import Bundle
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.health import MAX_RELEASE_COUNT, OTHER_RELEASES, Health, merge_health
 from meshfl.protocol.policy import Activate, SetSettings, UnknownDirective
-from meshfl.protocol.records import NO_BALLOT, Bundle, build_epoch, read_level
+from meshfl.protocol.records import NO_BALLOT, build_epoch, read_level
 from meshfl.protocol.votes import Votes
 from meshfl.simulator.light_fleet import LightFleet
 from tests.rounds.support import run_rounds, run_to_round
@@ -42,7 +43,7 @@ def start_mixed_fleet(monkeypatch, fleet, profile="lan"):
             yield simulation
     check_promises(simulation)
     records.decode_epoch.cache_clear()
-    records.open_bundle.cache_clear()
+    bundles.open_bundle.cache_clear()
 
 
 def set_max_level(simulation, nodes, level):

@@ -6,8 +6,9 @@ from pyroaring import BitMap
 from meshfl.consensus.boots import build_boot, merge_claims, plan_boots
 from meshfl.consensus.replica import ReplicaCore
 from meshfl.protocol.boots import NamedBoot
+from meshfl.protocol.bundles import build_delta_bundle, open_bundle
 from meshfl.protocol.durable import DurableState
-from meshfl.protocol.records import build_epoch, open_bundle
+from meshfl.protocol.records import build_epoch
 from meshfl.protocol.round_messages import BootClaim
 
 HEAD = build_epoch(1, range(2001))
@@ -33,7 +34,7 @@ def test_a_replaced_key_does_not_displace_its_successor():
 def test_a_roster_keeps_both_boots_and_incarnations():
     boots = {(3, 20): NamedBoot(1 << 61, 2)}
     child = build_epoch(2, range(9), parent=HEAD, incarnations={4: 20}, boots=boots)
-    opened = open_bundle(child.build_successor_bundle(HEAD), HEAD)
+    opened = open_bundle(build_delta_bundle(child, HEAD), HEAD)
     assert (opened.incarnations, opened.boots) == ({4: 20}, boots)
 
 

@@ -9,6 +9,7 @@ from meshfl.consensus.events import ProposeRecord, Rival, StartPrepare, VotesRec
 from meshfl.consensus.forks import ForkState, assess_fork, is_conflicting
 from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import NO_DEVICES, VoterStatus, encode_vote, merge_vote_sets
+from meshfl.protocol.bundles import build_delta_bundle
 from meshfl.protocol.lineage import MAX_SEGMENT_COUNT, MIN_TRUNCATED_COUNT
 from meshfl.protocol.records import NO_BALLOT, build_epoch
 from meshfl.protocol.votes import Votes
@@ -27,7 +28,7 @@ def extend_chain(head, count, nonce, roster=range(4), gap_length=0, **options):
 
 def measure_delta(head):
     child = extend_chain(head, 1, nonce=1, continues_segment=True)
-    return len(child.build_successor_bundle(head).record)
+    return len(build_delta_bundle(child, head).record)
 
 
 def create_record(proposer, head, voters, nonce, rival=None):

@@ -7,7 +7,8 @@ from meshfl.consensus.forks import is_conflicting
 from meshfl.consensus.generations import supersedes_epoch
 from meshfl.consensus.next_record import find_next_record_error
 from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_bundle
+from meshfl.protocol.bundles import build_bundle, open_bundle
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 
 FIRST_EPOCH = 10**12
 
@@ -57,7 +58,7 @@ def test_a_generation_supersedes_the_descendants_of_its_parent_but_no_earlier_fo
         assert supersedes_epoch(first, epoch) and not is_conflicting(epoch, later)
         assert find_next_record_error(epoch, first) is None
         assert find_next_record_error(epoch, later)
-        assert open_bundle(later.build_bundle(epoch.number), epoch).hash == later.hash
+        assert open_bundle(build_bundle(later, epoch.number), epoch).hash == later.hash
     for epoch in (sibling, extend_chain(sibling, 9), extend_chain(common, 10, 600_000)):
         assert not supersedes_epoch(first, epoch) and is_conflicting(epoch, later)
         assert find_next_record_error(epoch, first)

@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from pyroaring import BitMap
 
-from meshfl.protocol.records import decode_indexes, encode_indexes
+from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 

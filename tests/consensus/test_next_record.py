@@ -4,6 +4,7 @@ from msgspec.structs import replace
 from meshfl.consensus import events
 from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.replica import ReplicaCore
+from meshfl.protocol.bundles import build_delta_bundle
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import NO_BALLOT, ClusterEntry, Version, build_epoch
 from meshfl.protocol.votes import Votes
@@ -18,7 +19,7 @@ def build_entry(version, member_count=10, answered_count=6):
 
 
 def is_accepted(*entries, number=6, roster=HEAD.roster):
-    bundle = build_epoch(number, roster, b"rule", entries, HEAD).build_successor_bundle(HEAD)
+    bundle = build_delta_bundle(build_epoch(number, roster, b"rule", entries, HEAD), HEAD)
     replica = ReplicaCore(0, DurableState(HEAD, is_empty=False))
     return replica.answer_request(events.Accept(HEAD.number, (1, 1), bundle)).needs_write
 

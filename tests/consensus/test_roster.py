@@ -5,8 +5,9 @@ from pyroaring import BitMap
 
 from meshfl.consensus.quorum import Tally
 from meshfl.consensus.roster import select_admitted, update_roster
+from meshfl.protocol.bundles import build_delta_bundle, open_bundle
 from meshfl.protocol.deltas import CHUNK_BYTES, compress_delta, expand_delta
-from meshfl.protocol.records import build_epoch, open_bundle
+from meshfl.protocol.records import build_epoch
 
 
 def test_an_admission_removes_no_absent_voter():
@@ -34,7 +35,7 @@ def test_a_small_change_of_a_large_roster_takes_few_bytes():
     roster = BitMap(Random(0).sample(range(420_000), 400_000))
     parent = build_epoch(0, roster)
     child = build_epoch(1, (roster | BitMap([420_000])) - BitMap([roster[7]]), parent=parent)
-    bundle = child.build_successor_bundle(parent)
+    bundle = build_delta_bundle(child, parent)
     assert len(bundle.roster) < 1000 < 50_000 < len(child.encoded_roster)
     assert open_bundle(bundle, parent).roster == child.roster
 

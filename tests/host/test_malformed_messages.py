@@ -13,10 +13,10 @@ from meshfl.learning.registry import load_model
 from meshfl.membership.wire.messages import JoinRetry, Signature
 from meshfl.membership.wire.reports import MembershipReport, Survey
 from meshfl.protocol.answers import CollectAnswer
+from meshfl.protocol.bundles import Bundle
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.messages import ForkNotice
-from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import HeadPart, HeadTransfer, ModelTransfer, ProposalPart
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.votes import Votes

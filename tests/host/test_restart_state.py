@@ -5,12 +5,13 @@ from meshfl.consensus.events import Accept, Poll, Prepare
 from meshfl.consensus.quorum import count_votes
 from meshfl.consensus.replica import ReplicaCore
 from meshfl.host.group_commit import GroupCommit
+from meshfl.protocol.bundles import build_delta_bundle
 from meshfl.protocol.records import build_epoch
 from meshfl.protocol.votes import Votes
 from meshfl.simulator.store import MemoryStore
 
 FIRST = build_epoch(0, range(3))
-SECOND_BUNDLE = build_epoch(1, range(3), parent=FIRST).build_successor_bundle(FIRST)
+SECOND_BUNDLE = build_delta_bundle(build_epoch(1, range(3), parent=FIRST), FIRST)
 
 
 def restart_after(apply_input, *, is_blank=False):

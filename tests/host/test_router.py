@@ -3,11 +3,12 @@ import pytest
 from meshfl.errors import ProtocolError
 from meshfl.host.field_router import FieldRouter
 from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
+from meshfl.protocol.bundles import Bundle
 from meshfl.protocol.frames import encode_frames, encode_message
 from meshfl.protocol.mesh_messages import WaveHeader
 from meshfl.protocol.messages import LinkDown, LinkUp
 from meshfl.protocol.packets import Packet
-from meshfl.protocol.records import NO_BALLOT, Bundle
+from meshfl.protocol.records import NO_BALLOT
 from meshfl.protocol.round_messages import ModelRequest, Propose
 from meshfl.protocol.settings import DeviceSpec
 

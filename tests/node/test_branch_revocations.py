@@ -26,8 +26,8 @@ from meshfl.node.changes import (
 from meshfl.node.transport.change_exchange import ChangeExchange
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
 from meshfl.protocol.index_gaps import encode_set
+from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.policy import ResolveConflict
-from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import DeviceSpec
 
 RESOLUTION = PolicyChange(0, ResolveConflict(), term=1)

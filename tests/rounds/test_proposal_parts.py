@@ -11,10 +11,10 @@ from meshfl.device.replica import Replica
 from meshfl.errors import ProtocolError
 from meshfl.mesh.link import Link, LinkOptions
 from meshfl.mesh.link_quality import LinkQuality
+from meshfl.protocol.bundles import Bundle
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.mesh_messages import Wake, WaveHeader
-from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import ProposalPart, Propose
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import plan_fleet, run_to_round

@@ -10,8 +10,8 @@ from meshfl.clustering.partition import decode_partition
 from meshfl.membership.drift import DriftMonitor
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.protocol.history import Propose
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.policy import SetSettings
-from meshfl.protocol.records import decode_indexes
 from meshfl.simulator.light_fleet import LightFleet
 from tests.clustering.point_clouds import draw_groups, draw_points
 from tests.rounds.support import restart_node

@@ -6,8 +6,8 @@ import pytest
 
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.protocol.history import Save, Train
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.policy import SetSettings
-from meshfl.protocol.records import decode_indexes
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.minorities import MinorityCheck
 from tests.clustering.point_clouds import draw_groups

@@ -9,8 +9,8 @@ import pytest
 from meshfl.faults.actions import SetDeviceRunning
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.protocol.history import Decide, Propose, Serve
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.member_table import UNKNOWN
-from meshfl.protocol.records import decode_indexes
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (

@@ -9,8 +9,8 @@ from meshfl.membership.bootstrap import add_first_partition
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.membership.table_updates import select_unlabeled
 from meshfl.protocol.history import Save, WaveEnd
+from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.member_table import UNKNOWN
-from meshfl.protocol.records import encode_indexes
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (

@@ -57,7 +57,7 @@ from meshfl.node.enrollments import (
     sign_body,
 )
 from meshfl.protocol.borders import BorderLink
-from meshfl.protocol.records import encode_indexes
+from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.readings.identifiers import normalize_identifier
 from meshfl.storage.files import write_files

@@ -11,7 +11,7 @@ from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.archive.wire.messages import HolderRoute
 from meshfl.protocol.effects import Port
-from meshfl.protocol.records import decode_indexes, encode_indexes
+from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.workload import Platform

@@ -21,7 +21,7 @@ from meshfl.archive.wire.messages import (
     VersionQuery,
 )
 from meshfl.protocol.effects import Port
-from meshfl.protocol.records import decode_indexes, encode_indexes
+from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.tree_view import TreeView
 
 # A search whose neighbor fails unnoticed never ends. It is evicted by later ones.

@@ -18,7 +18,8 @@ from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence, expand_ranges
 from meshfl.checker.verdict import Findings
 from meshfl.protocol.history import Commit, HeadSummary, Propose
-from meshfl.protocol.records import decode_indexes, get_cluster_number
+from meshfl.protocol.index_sets import decode_indexes
+from meshfl.protocol.records import get_cluster_number
 
 # A survey counts a subtree twice if the acknowledgment of its reply is lost.
 MAX_SURVEY_SURPLUS_SHARE = 1 / 16

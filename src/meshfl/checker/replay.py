@@ -16,7 +16,7 @@ from meshfl.checker.verdict import Findings, Promise
 from meshfl.errors import InputError
 from meshfl.protocol import history
 from meshfl.protocol.history import Entry
-from meshfl.protocol.records import decode_indexes
+from meshfl.protocol.index_sets import decode_indexes
 
 # Rounds that run back to back can take milliseconds, so no wait shorter than this is a lag or a
 # stall. A starting node gets further time for the signatures of its devices.

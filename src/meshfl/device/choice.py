@@ -18,7 +18,8 @@ from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import Choose
-from meshfl.protocol.records import compute_hash, encode_indexes
+from meshfl.protocol.index_sets import encode_indexes
+from meshfl.protocol.records import compute_hash
 from meshfl.protocol.votes import Votes
 
 # A surveyed device whose choice is missing may have to move by its index, in about 2 bytes of a

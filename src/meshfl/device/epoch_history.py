@@ -7,8 +7,9 @@ from meshfl.groups.catalog import list_group_ids
 from meshfl.membership.locks import Lock, get_lock
 from meshfl.membership.table_updates import select_unlabeled
 from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose, Save
+from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.policy import MODEL_SETTINGS
-from meshfl.protocol.records import Ballot, Epoch, decode_indexes, encode_indexes
+from meshfl.protocol.records import Ballot, Epoch
 from meshfl.protocol.settings import FleetSettings
 
 

@@ -17,9 +17,10 @@ from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
 from meshfl.mesh.tree import Tree
 from meshfl.protocol import history
+from meshfl.protocol.bundles import build_bundle, open_bundle
 from meshfl.protocol.effects import Port
 from meshfl.protocol.messages import ForkNotice, LinkDown, LinkUp, Message
-from meshfl.protocol.records import NO_EPOCH, Epoch, open_bundle
+from meshfl.protocol.records import NO_EPOCH, Epoch
 
 # A probe of an isolated field link, at about 0.3 kB, shows that the neighbor was rejoined.
 ISOLATED_PROBE_SECONDS = 120.0
@@ -151,10 +152,8 @@ class ForkMonitor:
             content = rival, head.record.lineage.resolution_number, is_isolated
             if self._sent.get(neighbor) != content:
                 self._sent[neighbor] = content
-                rival_bundle = None if rival is None else rival.build_bundle()
-                self._port.send(
-                    neighbor, ForkNotice(head.build_bundle(), rival_bundle, is_isolated)
-                )
+                rival_bundle = None if rival is None else build_bundle(rival)
+                self._port.send(neighbor, ForkNotice(build_bundle(head), rival_bundle, is_isolated))
 
 
 def _describe_fork(state: ForkState, rival: Epoch) -> str:

@@ -26,9 +26,11 @@ from meshfl.errors import ProtocolError
 from meshfl.membership.wire.messages import ChoiceRequest, JoinRetry, Signature
 from meshfl.membership.wire.reports import Survey
 from meshfl.protocol.answers import CensusAnswer, CollectAnswer
+from meshfl.protocol.bundles import Bundle, open_bundle
 from meshfl.protocol.index_runs import decode_runs
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.messages import ForkNotice, Message
-from meshfl.protocol.records import NO_EPOCH, Bundle, compute_hash, decode_indexes, open_bundle
+from meshfl.protocol.records import NO_EPOCH, compute_hash
 from meshfl.protocol.round_messages import Gossip
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.protocol.votes import Votes

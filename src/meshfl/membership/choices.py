@@ -18,8 +18,9 @@ from meshfl.membership.locks import select_closed_ids, select_locked_ids
 from meshfl.membership.member_entries import count_unlabeled_members, set_learners
 from meshfl.membership.membership import Membership
 from meshfl.membership.table_updates import repartition_table, select_labeled, select_unlabeled
+from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.member_table import UNCOUNTED, UNLABELED
-from meshfl.protocol.records import ClusterEntry, Epoch, Version, decode_indexes, encode_indexes
+from meshfl.protocol.records import ClusterEntry, Epoch, Version
 from meshfl.protocol.votes import Votes
 
 

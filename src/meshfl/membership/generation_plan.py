@@ -10,9 +10,10 @@ from pyroaring import AbstractBitMap, BitMap
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import NO_DEVICES
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import ClusterEntry, Epoch, Version, decode_indexes
+from meshfl.protocol.records import ClusterEntry, Epoch, Version
 
 
 def format_generation_prefix(region_prefix: str, random_hex: str) -> str:

@@ -13,9 +13,10 @@ from pyroaring import AbstractBitMap, BitMap
 from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.membership.locks import admits_members
 from meshfl.membership.table_updates import group_by_label, select_unlabeled, update_table
+from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import ClusterEntry, Epoch, decode_indexes, encode_indexes
+from meshfl.protocol.records import ClusterEntry, Epoch
 
 
 class Attendance(NamedTuple):

@@ -18,8 +18,9 @@ from string import digits
 from meshfl.clustering.assignment import assign_cluster, fits_nearest_landmark
 from meshfl.clustering.partition import decode_partition
 from meshfl.membership.locks import admits_members, select_closed_ids, select_omitted_ids
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN, UNLABELED
-from meshfl.protocol.records import Epoch, decode_indexes, get_cluster_number
+from meshfl.protocol.records import Epoch, get_cluster_number
 
 # A device remembers its answers to this many attempts at the first survey.
 MAX_SURVEY_ATTEMPT_COUNT = 8

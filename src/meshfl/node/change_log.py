@@ -38,8 +38,8 @@ from meshfl.node.config import parse_node_number
 from meshfl.node.credentials import NodeCertificate
 from meshfl.node.enrollment_store import EnrollmentRows, EnrollmentStore, Holder, build_holder
 from meshfl.node.enrollments import EnrollmentBody
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.policy import LinkedDirective
-from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.settings import DeviceSpec
 
 # A name that no change mentions.

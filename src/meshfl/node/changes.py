@@ -17,8 +17,8 @@ from meshfl.errors import ProtocolError
 from meshfl.node.authorities import Retirement, Successor
 from meshfl.protocol.borders import BorderLink
 from meshfl.protocol.index_gaps import decode_set, encode_set
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.policy import Directive, UnknownDirective
-from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.settings import DeviceSpec
 
 # Starts every signed payload: it versions the format, and no certificate starts like it.

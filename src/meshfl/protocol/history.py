@@ -7,8 +7,8 @@ or response that depends on them leaves the node. A restarted node appends to it
 
 from msgspec import UNSET, Struct, UnsetType, field
 
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.policy import SettingValues
-from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.regions import ONLY_REGION, Region
 
 HISTORY_FORMAT_VERSION = 1

@@ -11,8 +11,8 @@ from meshfl.archive.wire.messages import ArchiveMessage
 from meshfl.cluster_trees.wire.messages import ClusterMessage
 from meshfl.groups.wire.messages import BorderTransit
 from meshfl.inspection.wire.messages import InspectionMessage
+from meshfl.protocol.bundles import Bundle
 from meshfl.protocol.mesh_messages import MeshMessage
-from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import RoundMessage
 from meshfl.protocol.seal_messages import SealMessage
 from meshfl.protocol.wire import WireStruct

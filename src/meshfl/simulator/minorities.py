@@ -11,7 +11,8 @@ from pyroaring import BitMap
 
 from meshfl.checker.members import list_learners
 from meshfl.protocol.history import Choose, ClusterChoice, Commit, Entry, Propose, Train
-from meshfl.protocol.records import decode_indexes, get_cluster_number
+from meshfl.protocol.index_sets import decode_indexes
+from meshfl.protocol.records import get_cluster_number
 from meshfl.simulator.simulation import Simulation
 
 

@@ -21,8 +21,8 @@ from meshfl.host.host import Host
 from meshfl.inspection.wire.messages import Query, QueryResult
 from meshfl.node.changes import CertificateRevocation, PolicyChange, format_node_name
 from meshfl.protocol.history import Entry
+from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.policy import Directive, StartGeneration
-from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 from meshfl.simulator.events import (

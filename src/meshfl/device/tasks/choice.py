@@ -10,7 +10,8 @@ from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.membership.wire.reports import ChoiceAnswer
 from meshfl.protocol.answers import Answer
 from meshfl.protocol.history import ClusterChoice
-from meshfl.protocol.records import compute_hash, decode_indexes
+from meshfl.protocol.index_sets import decode_indexes
+from meshfl.protocol.records import compute_hash
 from meshfl.protocol.votes import Votes
 
 

@@ -20,7 +20,8 @@ from meshfl.node.assembly import Node
 from meshfl.node.device_status import STOPPED_STATUS
 from meshfl.node.storage.export import describe_version
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
-from meshfl.protocol.records import Version, decode_indexes
+from meshfl.protocol.index_sets import decode_indexes
+from meshfl.protocol.records import Version
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 
