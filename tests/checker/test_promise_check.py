@@ -123,3 +123,12 @@ def test_replaced_disk_excuses_a_missing_model_until_the_node_is_ready(ready_sta
     record[122, "ready"].status, record[123, "model"].status = ready_status, 404
     events = sorted([*EVENTS, FaultEvent(50, "backup", ("node-0",)), FaultEvent(121, "faults")])
     assert check_record(record.values(), events).violations.keys() == expected
+
+
+@pytest.mark.parametrize(("move_epoch", "is_violation"), [(19, True), (20, False)])
+def test_a_witness_must_be_a_member_in_the_epoch_before_its_version(move_epoch, is_violation):
+    record = build_record()
+    for (_, operation), exchange in record.items():
+        if operation == "devices" and exchange.response[0]["epoch"] >= move_epoch:
+            exchange.response[0]["cluster_id"] = "c2"
+    assert ("witnesses" in check_record(record.values(), EVENTS).violations) == is_violation

@@ -116,11 +116,13 @@ class DurabilityChecker:
                 )
 
     def _check_witnesses(self, cluster_id, version, witnesses):
-        """A witness is refuted if it was seen in that epoch, and never in the cluster since."""
+        """A witness stores a version as a member of the epoch before it, and may move with it.
+
+        It is refuted if it was seen in that epoch, and never in the cluster since.
+        """
         member_count = sum(
-            version not in clusters
-            or clusters[version] == cluster_id
-            or any(epoch > version and seen == cluster_id for epoch, seen in clusters.items())
+            version - 1 not in clusters
+            or any(epoch >= version - 1 and seen == cluster_id for epoch, seen in clusters.items())
             for clusters in (self._safety.memberships[witness] for witness in witnesses)
         )
         self._check("witnesses", member_count >= 3, cluster_id, version, sorted(witnesses))
