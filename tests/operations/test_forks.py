@@ -32,6 +32,7 @@ def test_a_district_that_forks_from_its_first_disks_halts_and_is_rejoined(create
     fleet = create_fleet(7, 7, "uniform", "stream", options)
     data_directories = [fleet.get_directory(node) / "data" for node in district]
     start_nodes(fleet, range(7))
+    fleet.wait_for_new_version(*range(7))
     check_roster(fleet, range(7))
     for node in others:
         fleet.send_command(node, BlockPeers(*[[f"node-{peer}" for peer in district]] * 2))
@@ -97,6 +98,8 @@ def test_a_rejoin_keeps_the_versions_before_a_fork_that_is_many_proposers_old(
     for node in district:
         fleet.processes[node].send_signal(signal.SIGCONT)
     start_nodes(fleet, others)
+    # Three voters admit five blank disks in two epochs, and those serve in the first already.
+    fleet.wait_for_new_version(*nodes)
     check_roster(fleet, nodes)
     for _ in range(33):
         proposer = wait_until(list_proposers)[0]

@@ -52,6 +52,7 @@ def test_a_fleet_starts_with_its_first_district_and_no_other_can(create_fleet, t
     start_nodes(fleet, range(3))
     check_roster(fleet, range(3))
     start_nodes(fleet, range(3, 8))
+    fleet.wait_for_new_version(*range(8))
     check_roster(fleet, range(8))
     fleet.check_histories()
 
