@@ -33,16 +33,16 @@ Empty disks count nothing toward half of the roster, since they prove no interse
 
 | Scope | States | Scope | States |
 |---|---|---|---|
-| `statement` | 30,948 | `false_statement` | 1,033,988 |
-| `skipped_record` | 756,617 | `storm` | 1,177,429 |
-| `hidden_rival` | 656,191 | `five_in_a_storm` | 488,796 |
-| `intact_survivors` | 698,448 | `two_statements` | 904,386 |
+| `statement` | 31,512 | `false_statement` | 1,080,039 |
+| `skipped_record` | 797,137 | `storm` | 1,177,429 |
+| `hidden_rival` | 655,331 | `five_in_a_storm` | 488,796 |
+| `intact_survivors` | 726,060 | `two_statements` | 904,386 |
 
 Two further rules are each necessary:
 
 | Without the rule | The search finds |
 |---|---|
-| A record of the survivor quorum is never abandoned (`abandon_generation_start`) | It overwrites a decided record on an acceptor. Its abandonment then frees a usual quorum to decide a second one |
+| Only another generation replaces an abandoned one's record (`replace_abandoned_generation`) | The abandoned record outranks a decided one in phase 1, so a usual quorum decides a second one |
 | An acceptor keeps the generation's record when it learns the skipped one (`forget_generation_start`) | Two first records are decided, one after each head, with intact disks |
 
 ## Wrong guesses
@@ -50,7 +50,10 @@ Two further rules are each necessary:
 - The search first missed the unsafe recovery. It delivered every abandonment, so no undecided record of another ballot could remain. `hidden_rival` loses them, as a crash does.
 - The first invariant was that a generation supersedes at most one epoch. That holds only with intact disks. With an old disk, a false statement and a proposer that lacks it,
   the former chain can go on until it meets the new one. No name gets two models then. But a device that served the new generation, and then boots an old disk
-  among the former chain, could serve a lower version. That needs two old disks, and was not closed: an acceptor that refuses all former records can block a usual quorum for good.
+  among the former chain, served a lower version: 4 after 1,000,000,500,201 in a script with five voters, of which one boots an old disk twice. An acceptor that
+  holds a generation's first record now refuses all former records. That alone could block a usual quorum for good, so phase 1 also reports that record above any other,
+  and even a proposer without the statement recovers it. Its rank is its ballot plus a constant, so no message changed. The survivor quorum still never abandons a record,
+  although `skipped_record` no longer finds a violation without that rule.
 - On field links the list of absent devices could be a round interval old, and so name a pole that had been repaired. During a pause, a query now starts a census if the last is a minute old.
 
 ## Results
@@ -61,7 +64,7 @@ The first run took 945 s: the statement arrived during a census, and the next on
 
 One campaign seed in 4 ends with a storm that leaves a bare connected majority. In half of them the listed nodes run on behind a cut. Survivors
 boot old disks, and crash while the statement applies. Of 400 seeds with a storm, 398 passed. Seeds 917 and 1847 fail `wrong_weight` on version 2, long before their storms.
-On radio, 80 seeds passed before the old disks were added, and 60 further ones after.
+On radio, 80 seeds passed before the old disks were added, and 60 further ones after. With the ranks of phase 1, all 179 seeds from 5000 to 5599 that draw the storm phase passed.
 
 On 10 real `dtls` nodes of one loaded machine, the first list came 31 s after the restart. The generation started 20 s after the statement, although
 its proposer was killed (measured once). A quorum of unconfirmed voters waits 15 s for further ones.

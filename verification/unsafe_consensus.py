@@ -135,14 +135,13 @@ def recover_versions_with_survivors():
         yield
 
 
-def abandon_generation_start():
-    count_votes = Proposer._count_votes
+def replace_abandoned_generation():
+    """A proposer without the statement creates a record in place of an abandoned generation's."""
 
-    def count_votes_and_abandon(proposer, votes):
-        proposer._has_usual_quorum = True
-        return count_votes(proposer, votes)
+    def is_abandoned(_, rank, abandoned):
+        return rank in (abandoned, proposer.rank_generation_ballot(abandoned))
 
-    return patch.object(Proposer, "_count_votes", count_votes_and_abandon)
+    return patch.object(Proposer, "_is_abandoned", is_abandoned)
 
 
 def forget_generation_start():

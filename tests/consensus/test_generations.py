@@ -1,14 +1,21 @@
 """The survivor quorum, and the records that the start of a generation supersedes."""
 
-import pytest
-from pyroaring import BitMap
+from collections import defaultdict
 
+import pytest
+from pyroaring import BitMap, FrozenBitMap
+
+from meshfl.consensus.events import ProposeRecord, Resumption, StartPrepare, VotesReceived
 from meshfl.consensus.forks import is_conflicting
 from meshfl.consensus.generations import supersedes_epoch
 from meshfl.consensus.next_record import find_next_record_error
+from meshfl.consensus.promises import merge_votes
+from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
+from meshfl.consensus.replica import ReplicaCore
 from meshfl.protocol.bundles import build_bundle, open_bundle
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch
+from meshfl.protocol.durable import DurableState
+from meshfl.protocol.records import NO_BALLOT, ClusterEntry, Version, build_epoch
 
 FIRST_EPOCH = 10**12
 
@@ -68,3 +75,81 @@ def test_a_generation_continues_no_cluster():
     parent = extend_chain(build_epoch(0, range(3)), 1)
     first = extend_chain(parent, 2, FIRST_EPOCH, starts_generation=True)
     assert "continues cluster c1" in find_next_record_error(parent, first)
+
+
+class Voters:
+    """Five confirmed replicas, and the versions that each device has served in any boot."""
+
+    def __init__(self):
+        self.first = build_epoch(1, range(5), b"", (ClusterEntry(Version("c1"), 5),), nonce=1)
+        self.replicas, self.served_versions = {}, defaultdict(list)
+        for index in range(5):
+            self.boot_first_disk(index, marker=0)
+
+    def boot_first_disk(self, index, marker):
+        self.replicas[index] = ReplicaCore(index, DurableState(self.first, is_empty=False))
+        self.replicas[index].add_marker(marker)
+        self.commit_epoch(self.first, index)
+
+    def commit_epoch(self, epoch, *indexes):
+        for replica in map(self.replicas.get, indexes):
+            replica.learn_epoch(epoch)
+            replica.assign_cluster(next(iter(replica.head.cluster_indexes)))
+            replica.complete_write(replica.start_write())
+            if served := replica.get_servable_version():
+                self.served_versions[replica.index].append(served.version)
+
+    def collect_votes(self, request, *indexes):
+        return merge_votes(
+            replica.answer_request(request).vote
+            or replica.complete_write(replica.start_write()).vote
+            for replica in map(self.replicas.get, indexes)
+        )
+
+    def run_phase(self, proposer, request, *indexes):
+        return proposer.step(VotesReceived(request, self.collect_votes(request, *indexes)))
+
+    def prepare_record(self, proposer, head, nonce, indexes, resumption=None):
+        """Run phase 1, and return the Accept of a recovered or new record."""
+        event = StartPrepare(head, NO_BALLOT, nonce, resumption=resumption)
+        ready = self.run_phase(proposer, proposer.step(event).request, *indexes)
+        if ready.next_number is None:
+            return ready.request
+        [entry], roster = head.record.clusters, head.roster
+        version = entry.head.build_next_version(ready.next_number, b"model")
+        if ready.starts_generation:
+            version, roster = Version("g1"), roster - resumption.revoked
+        record = ProposeRecord(
+            roster, b"", (ClusterEntry(version, len(roster), answered_count=len(roster)),)
+        )
+        return proposer.step(record).request
+
+    def decide_epoch(self, proposer, head, nonce, indexes, resumption=None):
+        request = self.prepare_record(proposer, head, nonce, indexes, resumption)
+        epoch = self.run_phase(proposer, request, *indexes).decided
+        self.commit_epoch(epoch, *indexes)
+        return epoch
+
+
+def test_a_false_statement_and_an_old_disk_lower_no_served_version():
+    """Devices 3 and 4 are listed but run, with a proposer that lacks the statement."""
+    voters, uninformed, informed = Voters(), Proposer(), Proposer()
+    second = voters.decide_epoch(uninformed, voters.first, 300, (0, 3, 4))
+    delayed = voters.prepare_record(uninformed, second, 310, (0, 3, 4))
+    voters.collect_votes(delayed, 3, 4)
+    voters.boot_first_disk(0, marker=100)
+    resumption = Resumption(FIRST_EPOCH, FrozenBitMap([3, 4]))
+    request = voters.prepare_record(informed, voters.first, 200, (0, 1, 2), resumption)
+    generation = voters.run_phase(informed, request, 0, 1, 2).decided
+    voters.commit_epoch(generation, 0, 2)
+    voters.decide_epoch(informed, generation, 210, (0, 2))
+    assert voters.served_versions[0][-1] > FIRST_EPOCH
+
+    # Device 1 has accepted the generation under a lower ballot, and missed its commit.
+    voters.commit_epoch(second, 1)
+    head = voters.run_phase(uninformed, delayed, 1, 3, 4).decided or second
+    voters.boot_first_disk(0, marker=315)
+    voters.commit_epoch(head, 0, 1, 3, 4)
+    epoch = voters.decide_epoch(uninformed, head, 320, (0, 1, 3, 4))
+    assert voters.served_versions[0] == sorted(voters.served_versions[0])
+    assert epoch.hash == generation.hash

@@ -10,7 +10,7 @@ three quarters of the 70 survivors.
     a phase 1 finds                       with a usual quorum   with only the survivor quorum
     no accepted record                    starts a generation   starts a generation
     the first record of a generation      recovers it           recovers it
-    another record                        recovers it           skips it, and starts a generation
+    only other records                    recovers one          skips them, and starts a generation
 
 A usual quorum may share just one voter with the survivors, whose old disk may hide a decision. So
 they cannot recover a record with versions. The skipped record may have been decided, so:
@@ -18,12 +18,21 @@ they cannot recover a record with versions. The skipped record may have been dec
 - The generation *supersedes* it. A device that has committed it adopts the generation as a later
   epoch, and keeps its versions. A holder keeps its candidates for it.
 - The generation's first record is a valid successor of it too, and stays accepted when an acceptor
-  learns it. So the former generation cannot continue behind it.
+  learns it. That acceptor accepts no record but the first of a generation, and reports it above
+  all others. So the former generation cannot continue behind it, whatever its ballots.
 - That first record is never abandoned, which would claim that nothing was decided before it.
 """
 
 from meshfl.consensus.forks import is_conflicting
-from meshfl.protocol.records import Epoch
+from meshfl.protocol.records import Ballot, Epoch
+
+# Exceeds the first element of any ballot.
+_RANK_OFFSET = 1 << 40
+
+
+def rank_generation_ballot(ballot: Ballot) -> Ballot:
+    """Return what phase 1 reports for a generation's first record, accepted under `ballot`."""
+    return ballot[0] + _RANK_OFFSET, ballot[1]
 
 
 def supersedes_epoch(first: Epoch, epoch: Epoch) -> bool:
