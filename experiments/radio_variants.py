@@ -24,7 +24,10 @@ VARIANTS = {
         "mesh.load.MAX_LOAD": 53,
     },
     "narrow-tree": {"admin.uplinks.MAX_LOAD": 16, "mesh.load.MAX_LOAD": 20},
-    "unlimited-late-replies": {"mesh.waves.FORWARDED_LATE_RATIO": 1 << 30},
+    "unlimited-late-replies": {
+        "mesh.waves.FORWARDED_LATE_RATIO": 1 << 30,
+        "mesh.late_subtrees.FORWARDED_LATE_RATIO": 1 << 30,
+    },
     "whole-surveys": {"device.tasks.collect.SURVEY_BATCH_COUNT": 1},
     "no-distances": {"rounds.member_distances.MIN_REPORTING_HEIGHT": 1 << 30},
     "unlimited-early-rounds": {"mesh.cadence.ROUND_DUTY_CYCLE": 1},

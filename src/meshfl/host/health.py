@@ -123,10 +123,7 @@ class HostHealth:
         if head.record.policy.requested_level > levels.MAX_LEVEL:
             cause = max(cause, "old_release", key=CAUSES.index)
         severity = has_failing_disk, lag_rounds, CAUSES.index(cause)
-        epoch_count = head.record.ancestor_count
-        marked_count, marked_bytes = self._traffic_marks.get(spec.index, (epoch_count, sent_bytes))
-        self._traffic_marks[spec.index] = epoch_count, sent_bytes
-        epoch_bytes = (sent_bytes - marked_bytes) // max(epoch_count - marked_count, 1)
+        epoch_bytes = self._measure_epoch_bytes(spec.index, head.record.ancestor_count, sent_bytes)
         problem = DeviceProblem(*severity, is_stale, state_index, spec.device_id)
         health = Health(
             tuple(counts),
@@ -137,3 +134,9 @@ class HostHealth:
             self.accuracy_panel.report_device(spec.index, status, head),
         )
         return HealthGroup(health, pending)
+
+    def _measure_epoch_bytes(self, index: int, epoch_count: int, sent_bytes: int) -> int:
+        """Return the device's mean bytes per epoch since the previous call."""
+        marked_count, marked_bytes = self._traffic_marks.get(index, (epoch_count, sent_bytes))
+        self._traffic_marks[index] = epoch_count, sent_bytes
+        return (sent_bytes - marked_bytes) // max(epoch_count - marked_count, 1)

@@ -13,9 +13,10 @@ from enum import StrEnum
 from functools import partial
 
 from meshfl.consensus.quorum import NO_DEVICES, count_votes
+from meshfl.mesh.late_subtrees import FORWARDED_LATE_RATIO
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.tree import Tree
-from meshfl.mesh.waves import FORWARDED_LATE_RATIO, MIN_REPAIR_SECONDS, Waves
+from meshfl.mesh.waves import MIN_REPAIR_SECONDS, Waves
 from meshfl.protocol.answers import Answer, ValidationAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import WaveEnd

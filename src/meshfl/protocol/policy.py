@@ -210,21 +210,7 @@ class Policy(Struct, frozen=True, array_like=True):
             case SetSettings() if trial_refusal and names_tried_setting(directive):
                 return replace(policy, refusal=trial_refusal)
             case SetSettings(values):
-                policy = replace(policy, refusal="")
-                merged = tuple((dict(self.settings) | dict(values)).items())
-                if not restarts_training(self.override_settings(settings), dict(values)):
-                    return replace(policy, settings=merged)
-                if not self.has_frozen_cluster(cluster_ids):
-                    return replace(
-                        policy,
-                        settings=merged,
-                        min_version=epoch_number,
-                        is_frozen=False,
-                        freeze_exceptions=(),
-                        rollbacks=(),
-                        withdrawals=(),
-                    )
-                return replace(policy, refusal=FROZEN_REFUSAL)
+                return policy._apply_settings(values, settings, cluster_ids, epoch_number)
             case Activate(level):
                 return replace(policy, requested_level=level)
             case UnknownDirective():
@@ -236,19 +222,43 @@ class Policy(Struct, frozen=True, array_like=True):
                 added = (cluster_id,) if is_frozen != self.is_frozen else ()
                 return replace(policy, freeze_exceptions=kept + added)
             case Rollback():
-                earlier = (
-                    item
-                    for item in self.rollbacks
-                    if item.cluster_id != directive.cluster_id
-                    or (item.state == "pending" and item != directive)
-                )
-                first = self.first_recorded_rollback
-                return replace(
-                    policy,
-                    rollbacks=(*earlier, directive),
-                    first_recorded_rollback=sequence if first is None else min(first, sequence),
-                )
+                return policy._add_rollback(sequence, directive)
         return policy
+
+    def _apply_settings(
+        self,
+        values: SettingValues,
+        settings: FleetSettings,
+        cluster_ids: Collection[str],
+        epoch_number: int,
+    ) -> "Policy":
+        policy = replace(self, refusal="", settings=tuple(dict((*self.settings, *values)).items()))
+        if not restarts_training(self.override_settings(settings), dict(values)):
+            return policy
+        if self.has_frozen_cluster(cluster_ids):
+            return replace(self, refusal=FROZEN_REFUSAL)
+        return replace(
+            policy,
+            min_version=epoch_number,
+            is_frozen=False,
+            freeze_exceptions=(),
+            rollbacks=(),
+            withdrawals=(),
+        )
+
+    def _add_rollback(self, sequence: int, rollback: Rollback) -> "Policy":
+        earlier = (
+            item
+            for item in self.rollbacks
+            if item.cluster_id != rollback.cluster_id
+            or (item.state == "pending" and item != rollback)
+        )
+        first = self.first_recorded_rollback
+        return replace(
+            self,
+            rollbacks=(*earlier, rollback),
+            first_recorded_rollback=sequence if first is None else min(first, sequence),
+        )
 
     def finish_rollback(
         self, rollback: Rollback, head_version: int, *, is_committed: bool

@@ -153,13 +153,8 @@ class CandidateSet:
         if self.is_rollback and comparison is None:
             # A model is committed again for members that may have neither of the two yet.
             best_hash = self.entry.best_hash or best_hash
-        if not result.scored_count and self.candidates == [self.head_model]:
-            return Selection(self.candidates[0], self.entry.validation_loss, self.entry.best_hash)
         if not result.scored_count:
-            # No loss could reject a rollback. A wider scope may still measure one.
-            is_final = self.is_rollback and self.scope != ValidationScope.SAMPLE
-            needs_loss = self.head_model and not is_final
-            return None if needs_loss else Selection(self.candidates[0], None, best_hash)
+            return self._select_unscored_model(best_hash)
         losses = result.loss_sums[-len(self.candidates) :]
         winner = min(range(len(losses)), key=losses.__getitem__)
         if losses[winner] > BLEND_LOSS_RATIO * losses[0]:
@@ -180,3 +175,11 @@ class CandidateSet:
             self.stall_reason = "every candidate validates clearly worse than its best version"
         # A restarted member serves only a version that is newer than its boot.
         return Selection(self.head_model, result.loss_sums[0] / result.scored_count, best_hash)
+
+    def _select_unscored_model(self, best_hash: bytes) -> Selection | None:
+        if self.candidates == [self.head_model]:
+            return Selection(self.candidates[0], self.entry.validation_loss, self.entry.best_hash)
+        # No loss could reject a rollback. A wider scope may still measure one.
+        is_final = self.is_rollback and self.scope != ValidationScope.SAMPLE
+        needs_loss = self.head_model and not is_final
+        return None if needs_loss else Selection(self.candidates[0], None, best_hash)
