@@ -145,7 +145,7 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=0, help="of the faults and the load")
     parser.add_argument("--work-directory", type=Path, required=True, help="for data and history")
     parser.add_argument("--output-directory", type=Path, required=True)
-    parser.add_argument("--model-bytes", type=int, default=12_000, help="in each archive")
+    parser.add_argument("--model-bytes", type=int, default=20_000, help="in each archive")
     return parser.parse_args()
 
 

@@ -1,8 +1,9 @@
 """Builds a node's result archive.
 
 Many nodes store each model, and the reader needs one copy. Under a size limit, each node takes the
-models that its devices served last, then those of the first rounds, then a random sample of the
-others, so that the archives complement each other without coordination.
+newest model that it serves of each cluster. Then it takes those of round 1 and those that its
+other devices served last, then those of the next rounds, then the rest. Each of these groups is in
+a random order, so that the archives complement each other without coordination.
 """
 
 import random
@@ -45,13 +46,15 @@ def find_served_hashes(entries: list[Entry]) -> set[str]:
 def rank_versions(
     versions: list[Version], served_hashes: set[str], node_name: str
 ) -> list[Version]:
-    """Return `versions` in the order in which the node includes them."""
+    """Return `versions`, which ascend, in the order in which the node includes them."""
     generator = random.Random(node_name)
+    newest = {v.cluster_id: v for v in versions if v.model_hash.hex() in served_hashes}
 
     def draw_rank(version: Version) -> float:
-        if version.model_hash.hex() in served_hashes:
+        if version is newest.get(version.cluster_id):
             return 0
-        return min(version.round, FIRST_ROUND_COUNT + 1) + generator.random()
+        is_served = version.model_hash.hex() in served_hashes
+        return (1 if is_served else min(version.round, FIRST_ROUND_COUNT + 1)) + generator.random()
 
     return sorted(versions, key=draw_rank)
 
