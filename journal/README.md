@@ -142,6 +142,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The CPU time and memory of a device](device-cpu.md)
 - [The order in which a large host delivers messages](transit-priority.md)
 - [The cost of the live cycle](live-cycle.md)
+- [The time of every command and route](command-times.md)
 - [Runs on many machines](many-machines.md)
 
 ## Verification

@@ -90,6 +90,23 @@ and no other did before the next version. The report needs 99% of the connected 
 at 13.6 s. Collect waves took either 1.0 to 1.4 s or 4.3 to 4.7 s, and one validation wave timed out.
 Only the root's node logged an overload, so it is the first one to profile.
 
+## Regions, and a local rehearsal
+
+`analyze` measures each region by itself, and prints the worst one's times. A freeze takes each region's proposer. A cut includes border links, and a region
+that lies on its smaller side keeps training. A region without a connected majority counts as `paused_region_count`, and not as a miss.
+
+`rehearse.sh` runs the whole procedure with one network namespace per machine. With 6 and 8 machines, one log and two regions, P1 to P4 held.
+It found one fault: under churn, the versions that stopped devices had served last filled every archive, so the report lacked the models of round 1.
+
+```sh
+benchmarks/many_machines/rehearse.sh /tmp/rehearsal 8 5 faults:10:1:60 regions:10:1:60:240
+# For real machines, add a run with regions to the commands below:
+benchmarks/many_machines/prepare.sh runs/regions hosts.txt 4000 SEED 125000
+```
+
+A machine needs 11 kB of files for 400 devices, and 86 kB for 4,000. Its archive has up to 20 kB of models, and a history of about 0.75 kB
+per epoch with 400 devices, or 5.5 kB with 4,000.
+
 ## Figures at commit 07684d0f
 
 Measured once on 1,000 one-core virtual machines, before the standby root and the marker list were built, with a round trip of at least 2 ms, 5% churn and

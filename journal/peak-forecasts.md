@@ -83,7 +83,7 @@ what the probability adds is the choice of that trade-off. The method was chosen
 
 The peak adds about 0.07 ms of CPU time to a batched forecast of 4 steps, and 0.16 ms to one of 96 (`python benchmarks/forecasting/live_accuracy_cost.py --horizon H`).
 A node forecasts all its rated devices for each listing. With 3 nodes on three cores of a busy Intel Xeon machine and a horizon of 96, `meshfl overloads` takes
-0.5 s for 30 devices and 13 to 15 s for 12,000 (`python benchmarks/runtime/command_times.py overloads --devices N`). `meshfl device rate` takes 4.5 s for 400,000 devices.
+0.5 s for 30 devices and 13 to 15 s for 12,000 (`python benchmarks/runtime/command_times.py run --set horizon=96 --devices N`). `meshfl device rate` takes 4.5 s for 400,000 devices.
 
 ## Paths that follow the mean
 
