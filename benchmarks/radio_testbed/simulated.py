@@ -16,7 +16,9 @@ class SimulatedRun:
     """Has the methods of measure.RealRun."""
 
     def __init__(self, fleet, options):
-        profile = replace(LINK_PROFILES["wisun-150"], radio=build_radio_profile(options))
+        # The testbed loses each frame independently, so no burst may span two frames.
+        radio = replace(build_radio_profile(options), burst_seconds=1e-6)
+        profile = replace(LINK_PROFILES["wisun-150"], radio=radio)
         self.simulation = FleetSimulation(
             open_fleet(fleet.directory / "fleet"),
             read_config(fleet.get_config_path(0)).settings,
