@@ -148,6 +148,8 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 ## Verification
 
 - [A deterministic simulator on many cores](simulator.md)
+- [The simulator's speed on radio, and its error against real nodes](simulator-speed.md)
+- [An optional build with mypyc](compiled-build.md)
 - [Checking histories and auditing traffic](checker.md)
 - [Which lines of a damaged history file count](damaged-history-lines.md)
 - [Finding stalls in histories](finding-stalls.md)
