@@ -48,5 +48,5 @@ The plain code has also become faster since the prototype.
 | `lambda *args`, `break` inside `with` | The prototype found both faulty | Rewritten |
 | A generator expression that is not consumed in place | It becomes a list | None is endless or has a side effect |
 
-`tests/compiled/test_build.py` builds without optimization and compares the digests of 14 fault cases, in about 3 minutes on 2 loaded cores. The 142 cases of `verification/history_digests.py` had equal digests too.
+`tests/compiled/test_build.py` builds without optimization and compares the digests of 14 fault cases, in 195 to 285 s with 2 jobs on a loaded machine. The 142 cases of `verification/history_digests.py` had equal digests too.
 Of 347 other tests under the build, 18 failed, all of which patch or mock a compiled class.
