@@ -16,6 +16,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Three of 25 random uniform fleets got two clusters (two still do)](uniform-fleets.md)
 - [Exact member counts](member-counts.md)
 - [A complete member table, and first models without a choice wave](complete-member-table.md)
+- [Counts from the first survey, and a member table that fills at a fixed rate](paced-member-table.md)
 - [Lists of restarted devices follow their requests](routed-marker-lists.md)
 - [Locked clusters and learners](locked-clusters.md)
 - [IFCA, DFCA and unclustered gossip learning](clustered-baselines.md)
@@ -89,6 +90,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The tree on imperfect radio](imperfect-radio.md)
 - [Planning on surveyed links](surveyed-links.md)
 - [Measuring links without a survey](measured-links.md)
+- [Radio targets: further designs for bytes, cold starts and slow disks](radio-targets.md)
 - [One rule for contact on field links](neighbor-contact.md)
 - [Imperfect links in the simulator, and the bytes that they revealed](radio-bytes.md)
 - [Rounds on radio: the busiest device and the critical path](radio-rounds.md)
