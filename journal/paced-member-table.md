@@ -40,6 +40,7 @@ All labels come at once if they may end a cluster's pause. A repartition waits u
 | Guess | Evidence | Change |
 |---|---|---|
 | A device that has lost its cluster can presume that of its signature | Seeds 82, 208, 237, 300 and radio seed 510: blank or old disks after a drift made a count too low | It presumes only before the first models, which covers a blackout. Later it joins, and is counted twice until the fill ends |
+| The device's last survey is the one that counted it | Seeds 2101, 2103 and 2121 with partial drift: a blank disk behind a cut entered a first survey of its own tree | The partition names its survey's wave |
 | A device that misses a repartition can join again | 12 of 200 devices were counted twice while others stayed silent | It keeps its cluster if that continues |
 | The checker can allow any surplus of the first count | Four of its tests failed, rightly | It allows 1/16 of the unlabeled devices |
 
