@@ -64,6 +64,13 @@ class FieldTree(Tree):
             self.require_links((neighbor,))
         super().handle_link_up(neighbor)
 
+    def handle_link_down(self, neighbor: int) -> None:
+        del self.links[neighbor]
+        self._monitor.remove_link(neighbor)
+        if self._contact is not None:
+            self._contact.handle_link_down(neighbor)
+        super().handle_link_down(neighbor)
+
     def handle_link_stall(self, neighbor: int, stall: LinkStall) -> None:
         self._monitor.set_stalled(neighbor, stall.is_stalled)
         if neighbor != self._position.parent:
@@ -107,12 +114,6 @@ class FieldTree(Tree):
         if self._position.state is JOINING and not self._port.is_link_sampled(parent):
             delay_seconds = HANDSHAKE_REPAIR_COUNT * self._waves.get_repair_seconds()
             self._port.call_later(delay_seconds, partial(self._drop_silent_uplink, parent))
-
-    def _remove_link(self, neighbor: int) -> None:
-        super()._remove_link(neighbor)
-        self._monitor.remove_link(neighbor)
-        if self._contact is not None:
-            self._contact.handle_link_down(neighbor)
 
     def _end_pause(self) -> bool:
         return self._monitor.end_pause()
