@@ -22,7 +22,7 @@ def simulation():
 def test_constant_events_do_not_starve_a_computation(simulation):
     host, signatures = simulation.get_hosts()[0], []
     port = host._ports[0]
-    port.compute(SignatureJob(), signatures.append)
+    port.submit_job(SignatureJob(), signatures.append)
     for _ in range(100):
         port.call_later(0, lambda: None)
         host.advance(port.get_time())
@@ -47,7 +47,7 @@ def test_a_message_storm_is_logged_and_starves_no_timer_or_completion(
     )
     port.send(host.specs[0].neighbors[0], ModelRequest(b"hash"))
     port.call_later(0, lambda: results.append("timer"))
-    port.compute(SignatureJob(), lambda _: results.append("completion"))
+    port.submit_job(SignatureJob(), lambda _: results.append("completion"))
     host.advance(port.get_time())
     assert (results, caplog.text) == ([], "")
     for _ in range(40):

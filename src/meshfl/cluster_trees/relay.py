@@ -115,7 +115,7 @@ class ClusterRelay:
             self._request_sum(child)
         if self._parent not in self._requests:
             self._probe_times[self._parent] = self._port.get_time()
-        self._advance()
+        self._advance_sum()
 
     def close_wave(self) -> None:
         self._decline_requests(NO_DEVICE)
@@ -124,7 +124,7 @@ class ClusterRelay:
     def add_own_sum(self, own_sum: ClusterSum) -> None:
         self._pending.discard(_OWN_UPDATE)
         self._parts.append(own_sum)
-        self._advance()
+        self._advance_sum()
 
     def end_training(self) -> None:
         """A member without an update sends an empty sum, so that it gets the next model."""
@@ -138,12 +138,12 @@ class ClusterRelay:
         elif join.wave_id == self.wave_id and source not in self._pending:
             self.children[source] = join.update_count
             self._request_sum(source)
-            self._advance()
+            self._advance_sum()
 
     def handle_request(self, source: int, request: SumRequest) -> None:
         self._requests[source] = request.wave_id
         if request.wave_id == self.wave_id:
-            self._advance()
+            self._advance_sum()
         else:
             delay_seconds = SKEW_TICK_COUNT * self._context.get_tick_seconds()
             self._port.call_later(delay_seconds, partial(self._expire_request, source, request))
@@ -156,14 +156,14 @@ class ClusterRelay:
             self.children[source] = reply.cluster_sum.update_count
             self._pending.discard(source)
             self._parts.append(reply.cluster_sum)
-        self._advance()
+        self._advance_sum()
 
     def remove_link(self, neighbor: int) -> None:
         self._remove_child(neighbor, is_lost=True)
         self._requests.pop(neighbor, None)
         if neighbor == self._parent:
             self._parent = NO_DEVICE
-        self._advance()
+        self._advance_sum()
 
     def _request_sum(self, child: int) -> None:
         self._pending.add(child)
@@ -179,7 +179,7 @@ class ClusterRelay:
             self._hold_tick = self._tick + HOLD_TICK_COUNT
         self._pending.discard(child)
 
-    def _advance(self) -> None:
+    def _advance_sum(self) -> None:
         """Choose the parent, and send it the sum if that is complete."""
         is_waiting = bool(self._pending) or self._tick < self._hold_tick
         update_count = sum(part.update_count for part in self._parts)
@@ -255,12 +255,12 @@ class ClusterRelay:
             self._check_parent()
         if not self._context.is_training(self.wave_id):
             self.end_training()
-        self._advance()
+        self._advance_sum()
 
     def _check_parent(self) -> None:
         is_overdue = self._join_tick is not None and self._tick > self._join_tick + SKEW_TICK_COUNT
         if self._join_tick is None and self._parent not in self._requests:
-            # The parent may have restarted. _advance joins it again.
+            # The parent may have restarted. _advance_sum joins it again.
             self._parent = NO_DEVICE
         elif is_overdue or self._probe_neighbor(self._parent, PROBE_TICK_COUNT + 1):
             self._failed_parents += (self._parent,)

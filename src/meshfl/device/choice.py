@@ -89,5 +89,7 @@ class ChoiceDriver:
             self._runner.schedule_step(0, self.start_wave)
         else:
             record = apply_choices(self._record, self._head, self._partition, self._choices)
-            self._port.record(Choose(compute_hash(record.partition).hex(), encode_indexes(heard)))
+            self._port.record_event(
+                Choose(compute_hash(record.partition).hex(), encode_indexes(heard))
+            )
             self._on_finished(record)

@@ -99,7 +99,7 @@ class ForkMonitor:
         if reason != self.reason:
             common_number = None
             if reason is not None and state is ForkState.HALTED:
-                self._port.record(history.Halt(reason))
+                self._port.record_event(history.Halt(reason))
                 common_number = head.record.lineage.find_common_number(rival.record.lineage)
             self._port.report_fork(reason, common_number)
         self.state, self.reason = state, reason

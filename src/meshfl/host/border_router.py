@@ -34,7 +34,7 @@ def compute_address(node: str, index: int) -> int:
 
 
 class _BorderPackets(PacketExchange):
-    def _deliver(self, target: int, source: int, item: bytes | LinkEvent) -> None:
+    def _deliver_item(self, target: int, source: int, item: bytes | LinkEvent) -> None:
         """A region of a later protocol level may send unknown messages, so the link stays up."""
         if isinstance(item, LinkEvent):
             if item in (LinkEvent.UP, LinkEvent.DOWN):

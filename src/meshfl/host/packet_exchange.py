@@ -99,7 +99,7 @@ class PacketExchange:
         """Return the link layer of device `index`, and include it in the next `send_packets`."""
         links = self.links.get(index)
         if links is None:
-            deliver = partial(self._deliver, index)
+            deliver = partial(self._deliver_item, index)
             links = self.links[index] = Links(self._options.link, self._draw_nonce(), deliver)
         self.changed_links[index] = links
         return links
@@ -169,7 +169,7 @@ class PacketExchange:
             entry = (now + delay, self._delayed_count, source, target, packet)
             heapq.heappush(self._delayed, entry)
 
-    def _deliver(self, target: int, source: int, item: bytes | LinkEvent) -> None:
+    def _deliver_item(self, target: int, source: int, item: bytes | LinkEvent) -> None:
         if not isinstance(item, bytes):
             self.link_failure_count += item is LinkEvent.DOWN
             self._router.inbox.append((source, target, _EVENT_MESSAGES[item]))

@@ -258,7 +258,7 @@ class WaveRunner:
         kind, timeout_seconds = self._kind, self._get_timeout()
         answer = self._waves.content.take_answer()
         reply_count = _count_replies(answer)
-        self._port.record(
+        self._port.record_event(
             WaveEnd(kind.value, reply_count, duration_seconds, self._is_flushed, device_count)
         )
         # A timeout that grew with this delay would soon wait for the slow disk again.

@@ -110,7 +110,7 @@ class GossipSteps:
         self._offered = b""
         self._deferred_offers: dict[int, Gossip] = {}
         self._is_computing = True
-        port.compute(first_job, self._handle_estimate)
+        port.submit_job(first_job, self._handle_estimate)
 
     def handle_gossip(self, source: int, gossip: Gossip) -> None:
         is_same_round = self._key == (gossip.epoch, gossip.cluster_index, gossip.base_round)
@@ -185,4 +185,4 @@ class GossipSteps:
         self._step += 1
         self._is_computing = True
         job = UpdateJob(self._job.model, self._job.round, self._step)
-        self._port.compute(job, self._handle_estimate, self._estimate)
+        self._port.submit_job(job, self._handle_estimate, self._estimate)

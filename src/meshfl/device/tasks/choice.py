@@ -40,7 +40,7 @@ class ChoiceTask(WaveTask[ChoiceRequest]):
         if may_answer and membership.is_signature_known:
             cluster_index = membership.choose_cluster(head, request.partition)
             self.parts += (build_choice(membership, head, request.partition, cluster_index),)
-            self.participant.port.record(
+            self.participant.port.record_event(
                 ClusterChoice(compute_hash(request.partition).hex(), cluster_index)
             )
         return (self._take_choices(),)

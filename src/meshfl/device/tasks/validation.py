@@ -57,7 +57,7 @@ class ValidationTask(WaveTask[Validation]):
                 self.is_scoring = len(scored) == len(group.model_hashes)
                 if self.is_scoring:
                     self._follow_policy()
-                    participant.port.compute(ScoreJob(scored), self._handle_losses)
+                    participant.port.submit_job(ScoreJob(scored), self._handle_losses)
         if replica.head.hash == self.request.header.head_hash:
             for version in chain.from_iterable(map(self._list_versions, groups)):
                 if model := models.models.get(version.model_hash):
