@@ -25,9 +25,10 @@ def count_members(entries, times):
     return counts + [Counter(cluster_ids.values())] * (len(times) - len(counts))
 
 
-def list_majority_clusters(member_counts, node_links, absent_nodes):
+def list_majority_clusters(member_counts, node_links, absent_nodes, min_member_count=1):
     """Return the clusters with most of their members in the largest component of present nodes.
 
+    A cluster needs `min_member_count` members there.
     The result is empty unless that component also has most of all members.
     """
     links = node_links[~np.isin(node_links, list(absent_nodes)).any(axis=1)]
@@ -37,7 +38,11 @@ def list_majority_clusters(member_counts, node_links, absent_nodes):
     totals = sum(member_counts, Counter())
     if 2 * connected.total() <= totals.total():
         return set()
-    return {cluster_id for cluster_id, total in totals.items() if 2 * connected[cluster_id] > total}
+    return {
+        cluster_id
+        for cluster_id, count in connected.items()
+        if 2 * count > totals[cluster_id] and count >= min_member_count
+    }
 
 
 def get_percentile(values, percent):
