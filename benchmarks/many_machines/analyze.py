@@ -20,7 +20,7 @@ import numpy as np
 from benchmarks.many_machines import gaps
 from benchmarks.many_machines.schedule import Fault
 from meshfl.checker.files import read_history
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import HOLDER_COUNT
 
 
 class NodeHistory(NamedTuple):
@@ -83,7 +83,7 @@ class RegionRun:
         fault = Fault(*entries[0]["period"], frozenset(absent_rows))
         member_counts = [history.member_counts[index] for history in self._histories]
         majority_ids = gaps.list_majority_clusters(
-            member_counts, self._node_links, fault.nodes, WITNESS_COUNT
+            member_counts, self._node_links, fault.nodes, HOLDER_COUNT
         )
         result = self.timeline.measure_fault(fault, majority_ids)
         proposer_row = self._rows[int(result.pop("proposers")[0].removeprefix("node-"))]
