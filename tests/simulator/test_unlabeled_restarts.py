@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshfl.admin.recovery import EPOCH_STRIDE
 from meshfl.faults.actions import SetDeviceRunning
 from meshfl.protocol.history import Propose, Save
 from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool
@@ -10,6 +11,7 @@ from tests.support.simulated_fleet import (
     collect_entries,
     control_signatures,
     get_newest_epoch,
+    group_members,
     set_running,
     start_simulation,
 )
@@ -57,3 +59,20 @@ def test_a_restart_before_the_first_commit_leaves_no_count_too_low(has_changed, 
         set_running(simulation, restarted, True)
         simulation.run_for(20)
     assert not check.violations
+
+
+@pytest.mark.parametrize("storm_epoch", [12, pytest.param(3, marks=KNOWN_ISSUE)])
+@pytest.mark.usefixtures("signatures")
+def test_a_generation_counts_its_survivors_from_its_first_epoch(storm_epoch):
+    with start_simulation(LightFleet(100, 1)) as simulation:
+        simulation.run_for(1e-4)
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number == storm_epoch, 20)
+        set_running(simulation, list(range(100)), False)
+        set_running(simulation, list(range(30, 100)), True)
+        simulation.run_for(10)
+        simulation.declare_destroyed(0, range(30), EPOCH_STRIDE)
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number > EPOCH_STRIDE, 60)
+        entries = get_newest_epoch(simulation).record.clusters
+        simulation.run_for(10)
+        assert sorted(map(len, group_members(simulation).values())) == [20, 50]
+    assert [entry.member_count for entry in entries] == [50, 20]
