@@ -56,7 +56,7 @@ The estimate counted the mechanisms that would go, and none of those that the sa
 - Regions, protocol levels, generations, live accuracy, measured links and the training sample live partly in these packages.
   Their 15 dedicated modules alone have 989 lines. That omits their branches in shared modules, which were not counted.
 - The design review expected 1,224 lines from deleting the optional aggregation modes, and about 500 from withdrawing
-  the guarantees for cloned nodes. Both remain, since users may rely on them.
+  the guarantees for cloned nodes. Both remain.
 - The recorded holders were expected to leave an archive of 1,000 lines. The package has 1,891, including the stores' layout and the search.
 - The cleanup itself added 335 lines: about 275 for imports, constructors and signatures, and 60 for the packages' docstrings.
 
@@ -66,7 +66,7 @@ A cleanup with equal histories found nothing to delete, so a further cut must re
 |---|---|
 | vulture, and a scan for unread attributes and for defaults that no caller overrides | Only fields of stored formats, and fields that are read indirectly |
 | Repeated runs of 4 or more lines | The 40 largest are schemas, enums, constructors' parameters, and fragments of under 8 lines |
-| Coverage of 23 campaign cases, outside `membership` and `clustering` | 1,014 of 12,815 statements did not run. The functions that never ran all have a caller. Most serve forks, regions, operators or errors |
+| Coverage of 22 campaign cases, outside `membership` and `clustering` | 1,014 of 12,815 statements did not run. The functions that never ran all have a caller. Most serve forks, regions, operators or errors |
 | Comments that cite a release | They describe stored data or histories, which must still open |
 
 ## The largest files
