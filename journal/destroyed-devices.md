@@ -52,8 +52,14 @@ Two further rules are each necessary:
   the former chain can go on until it meets the new one. No name gets two models then. But a device that served the new generation, and then boots an old disk
   among the former chain, served a lower version: 4 after 1,000,000,500,201 in a script with five voters, of which one boots an old disk twice. An acceptor that
   holds a generation's first record now refuses all former records. That alone could block a usual quorum for good, so phase 1 also reports that record above any other,
-  and even a proposer without the statement recovers it. Its rank is its ballot plus a constant, so no message changed. The survivor quorum still never abandons a record,
-  although `skipped_record` no longer finds a violation without that rule.
+  and even a proposer without the statement recovers it. Its rank is its ballot plus a constant, so no message changed.
+  That made the rule unnecessary that the survivor quorum never abandons a record: only another generation replaces it. The rule is deleted.
+- An acceptor kept a generation's record behind any epoch in its gap, even those of another generation with a lower random number. So a proposer that stopped after its own
+  vote undid, in half of the draws, all training until its return. It now forgets the record once it learns of another generation. Keeping it guaranteed nothing, since the
+  voters of that one suffice for its successors. The search missed this because it is no safety violation. Behind the former generation the record must stay, since it may
+  be decided; that is a known issue for a statement that the fleet never gets, or discards.
+- The search gives each list of devices its own `first_epoch`, but further revocations reuse a pending statement. Their smaller quorum could miss a decided generation and
+  draw a lower number: 1,000,000,500,201 was served after 1,000,000,500,901 in a script with eight voters and two old disks. Each revoked device now adds 1,000,000 to the number.
 - On field links the list of absent devices could be a round interval old, and so name a pole that had been repaired. During a pause, a query now starts a census if the last is a minute old.
 
 ## Results
@@ -63,7 +69,7 @@ serve a new version 44 s after the proposer has the statement, at 13 kB per devi
 The first run took 945 s: the statement arrived during a census, and the next one came a round interval later. Such a census is now repeated at once.
 
 One campaign seed in 4 ends with a storm that leaves a bare connected majority. In half of them the listed nodes run on behind a cut. Survivors
-boot old disks, and crash while the statement applies. Of 400 seeds with a storm, 398 passed. Seeds 917 and 1847 fail `wrong_weight` on version 2, long before their storms.
+boot old disks, and crash while the statement applies. No history records a statement, so the campaign, and not the checker, compares each generation and its survivors with what was signed. Of 400 seeds with a storm, 398 passed. Seeds 917 and 1847 fail `wrong_weight` on version 2, long before their storms.
 On radio, 80 seeds passed before the old disks were added, and 60 further ones after. With the ranks of phase 1, all 179 seeds from 5000 to 5599 that draw the storm phase passed.
 
 On 10 real `dtls` nodes of one loaded machine, the first list came 31 s after the restart. The generation started 20 s after the statement, although

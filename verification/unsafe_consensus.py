@@ -146,7 +146,7 @@ def replace_abandoned_generation():
 
 def forget_generation_start():
     """An acceptor that learns the skipped record forgets the generation that it has accepted."""
-    return patch.object(acceptor, "supersedes_epoch", lambda *_: False)
+    return patch.object(acceptor, "outlasts_epoch", lambda *_: False)
 
 
 def resolve_without_joint_majority():

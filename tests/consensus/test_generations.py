@@ -78,12 +78,15 @@ def test_a_generation_continues_no_cluster():
 
 
 class Voters:
-    """Five confirmed replicas, and the versions that each device has served in any boot."""
+    """Confirmed replicas, and the versions that each device has served in any boot."""
 
-    def __init__(self):
-        self.first = build_epoch(1, range(5), b"", (ClusterEntry(Version("c1"), 5),), nonce=1)
+    def __init__(self, count=5, knows_promise=False):
+        # A proposer chooses its ballot above the promise of its first voter.
+        self.knows_promise = knows_promise
+        clusters = (ClusterEntry(Version("c1"), count),)
+        self.first = build_epoch(1, range(count), b"", clusters, nonce=1)
         self.replicas, self.served_versions = {}, defaultdict(list)
-        for index in range(5):
+        for index in range(count):
             self.boot_first_disk(index, marker=0)
 
     def boot_first_disk(self, index, marker):
@@ -111,14 +114,15 @@ class Voters:
 
     def prepare_record(self, proposer, head, nonce, indexes, resumption=None):
         """Run phase 1, and return the Accept of a recovered or new record."""
-        event = StartPrepare(head, NO_BALLOT, nonce, resumption=resumption)
+        promised = self.replicas[indexes[0]].promised if self.knows_promise else NO_BALLOT
+        event = StartPrepare(head, promised, nonce, resumption=resumption)
         ready = self.run_phase(proposer, proposer.step(event).request, *indexes)
         if ready.next_number is None:
             return ready.request
         [entry], roster = head.record.clusters, head.roster
         version = entry.head.build_next_version(ready.next_number, b"model")
         if ready.starts_generation:
-            version, roster = Version("g1"), roster - resumption.revoked
+            version, roster = Version(f"g{nonce}"), roster - resumption.revoked
         record = ProposeRecord(
             roster, b"", (ClusterEntry(version, len(roster), answered_count=len(roster)),)
         )
@@ -153,3 +157,44 @@ def test_a_false_statement_and_an_old_disk_lower_no_served_version():
     epoch = voters.decide_epoch(uninformed, head, 320, (0, 1, 3, 4))
     assert voters.served_versions[0] == sorted(voters.served_versions[0])
     assert epoch.hash == generation.hash
+
+
+def test_further_revocations_under_one_statement_lower_no_served_version():
+    """Devices 5 and 6 are destroyed after a generation that only two old disks shared with them."""
+    voters, proposer = Voters(8), Proposer()
+    resumption = Resumption(FIRST_EPOCH, FrozenBitMap([7]))
+    hidden = voters.decide_epoch(proposer, voters.first, 900, (0, 1, 5, 6, 7), resumption)
+    voters.decide_epoch(proposer, hidden, 910, (0, 1, 5, 6))
+    for index in (0, 1):
+        voters.boot_first_disk(index, marker=100)
+    proposer, resumption = Proposer(), Resumption(FIRST_EPOCH, FrozenBitMap([5, 6, 7]))
+    generation = voters.decide_epoch(proposer, voters.first, 200, range(5), resumption)
+    voters.decide_epoch(proposer, generation, 210, range(5))
+    assert voters.served_versions[0] == sorted(voters.served_versions[0])
+    assert len({version for version in voters.served_versions[0] if version > FIRST_EPOCH}) == 2
+
+
+@pytest.mark.parametrize(
+    "keeps_statement",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="The acceptor cannot tell its record from a decided one"
+            ),
+        ),
+    ],
+)
+def test_an_undecided_generation_resets_no_later_training(keeps_statement):
+    """A proposer stops after its own vote, and returns after three epochs of another one."""
+    voters, proposer, others = Voters(7, knows_promise=True), Proposer(), range(1, 6)
+    resumption = Resumption(FIRST_EPOCH, FrozenBitMap([6]))
+    request = voters.prepare_record(Proposer(), voters.first, 900, range(6), resumption)
+    voters.collect_votes(request, 0)
+    head, resumption = voters.first, resumption if keeps_statement else None
+    for nonce in (200, 210, 220):
+        head = voters.decide_epoch(proposer, head, nonce, others, resumption)
+    voters.commit_epoch(head, 0)
+    epoch = voters.decide_epoch(proposer, head, 230, range(6), resumption)
+    assert epoch.record.parent_hash == head.hash

@@ -20,7 +20,8 @@ they cannot recover a record with versions. The skipped record may have been dec
 - The generation's first record is a valid successor of it too, and stays accepted when an acceptor
   learns it. That acceptor accepts no record but the first of a generation, and reports it above
   all others. So the former generation cannot continue behind it, whatever its ballots.
-- That first record is never abandoned, which would claim that nothing was decided before it.
+- Only another generation's first record replaces an abandoned one. An acceptor forgets its own
+  once it learns that another generation has started, which the recovery would otherwise undo.
 """
 
 from meshfl.consensus.forks import is_conflicting
@@ -39,6 +40,12 @@ def supersedes_epoch(first: Epoch, epoch: Epoch) -> bool:
     """Return whether `first` starts a generation, and has skipped the committed `epoch`."""
     is_skipped = first.starts_generation and first.record.last_gap[0] < epoch.number < first.number
     return is_skipped and not is_conflicting(epoch, first)
+
+
+def outlasts_epoch(accepted: Epoch, epoch: Epoch) -> bool:
+    """Return whether the record `accepted` stays accepted when its acceptor learns `epoch`."""
+    parent_number, gaps = accepted.record.last_gap[0], epoch.record.lineage.generation_gaps
+    return supersedes_epoch(accepted, epoch) and all(high <= parent_number for _, high in gaps)
 
 
 def find_generation_error(head: Epoch, first: Epoch) -> str | None:
