@@ -3,13 +3,17 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pytest
+from pyroaring import FrozenBitMap
 
+from meshfl.consensus.events import Resumption
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation
 from meshfl.simulator.directives import has_directives
 from verification.fault_campaign import defer_first_count
 
 SEED_COUNT = 200
+# It draws the storm phase.
+STORM_SEED = 0
 FAILED_SEEDS = [
     int(seed)
     for line in Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
@@ -100,6 +104,19 @@ def test_an_update_that_counts_twice_is_found(monkeypatch):
 
     monkeypatch.setattr(ContributorAggregation, "merge_updates", repeat_first_update)
     assert [rule for rule, _ in run_seed(1).failures] == ["wrong_weight"]
+
+
+def test_a_generation_without_a_statement_is_found(monkeypatch):
+    monkeypatch.setattr("meshfl.device.proposer.find_first_epoch", lambda _: 10**6)
+    assert "without a statement" in dict(run_seed(1).failures)["no_statement"]
+
+
+def test_a_survivor_set_that_omits_an_unrevoked_device_is_found(monkeypatch):
+    def build_resumption(first_epoch, revoked):
+        return Resumption(first_epoch, FrozenBitMap([*revoked, *range(0, 1000, 10)]))
+
+    monkeypatch.setattr("meshfl.device.proposer.Resumption", build_resumption)
+    assert "not revoked" in dict(run_seed(STORM_SEED).failures)["no_statement"]
 
 
 def run_sampled_case(seed):

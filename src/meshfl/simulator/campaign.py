@@ -26,7 +26,7 @@ from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
 from meshfl.simulator.region_campaign import build_region_simulation, has_regions, run_regions
 from meshfl.simulator.replacements import has_replacement, run_replacement
 from meshfl.simulator.simulation import Simulation
-from meshfl.simulator.storms import has_resumed, run_storm_phase
+from meshfl.simulator.storms import find_unsigned_generations, has_resumed, run_storm_phase
 from meshfl.synthetic.scenarios import Territory
 
 # Ranges of the device count, and the share of cases in each.
@@ -228,6 +228,7 @@ def run_case(simulation: Simulation, *, allows_directives: bool = True) -> CaseR
     if any(outcome.device_error_count for outcome in simulation.outcomes.values()):
         result.failures.append(("device_error", "a device raised an error; see the log"))
     result.failures += [("wrong_weight", text) for text in find_wrong_weights(simulation)][:1]
+    result.failures += [("no_statement", t) for t in find_unsigned_generations(simulation)][:1]
     result.rival_count, result.rival_record_count = count_rivals(simulation.entries)
     result.failures += minorities.violations.items()
     if reconnection.violation:

@@ -63,6 +63,8 @@ class RegionOperator:
             plan.options.profile.radio is not None,
         )
         self.revoked_devices = BitMap()
+        # When `declare_destroyed` was first called.
+        self.statement_time = math.inf
         self.new_indexes = count(len(plan.placement.device_ids))
         # The current device at each site whose first device was replaced.
         self.site_devices: dict[int, int] = {}
@@ -243,6 +245,7 @@ class Simulation:
         operator.signer.sign_revocation(indexes)
         operator.device_count -= len(BitMap(indexes) - operator.revoked_devices)
         operator.revoked_devices.update(indexes)
+        operator.statement_time = min(operator.statement_time, self.time)
         self.issue_directive(node, StartGeneration(first_epoch))
 
     def _get_processes(self) -> dict[int, SimulatedProcess]:

@@ -4,11 +4,14 @@ The statement lists the lost nodes, and the devices that they separate from the 
 half of the seeds it is false: the lost nodes run on behind a cut, which heals at a random time.
 """
 
+from collections.abc import Iterator
 from itertools import product
 from random import Random
 
 from meshfl.admin.recovery import EPOCH_STRIDE, find_largest_component
+from meshfl.checker.evidence import expand_ranges
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
+from meshfl.protocol.history import Decide, Propose
 from meshfl.protocol.records import NO_EPOCH, Epoch
 from meshfl.simulator.simulation import Simulation
 
@@ -91,6 +94,23 @@ def has_resumed(simulation: Simulation) -> bool:
     """Return whether the generation has started, and each cluster has a version or has ended."""
     epoch = _get_newest_epoch(simulation)
     return epoch.number > EPOCH_STRIDE and all(entry.head.round for entry in epoch.record.clusters)
+
+
+def find_unsigned_generations(simulation: Simulation) -> Iterator[str]:
+    """Compare the proposers' claims with what the operator has signed, which no history records."""
+    operator = simulation.operators[0]
+    for entry in simulation.entries:
+        event = entry.event
+        if isinstance(event, Propose):
+            if event.starts_generation and entry.time < operator.statement_time:
+                yield f"epoch {event.epoch} starts a generation without a statement"
+        elif isinstance(event, Decide) and event.survivors:
+            omitted = expand_ranges(event.previous_roster) - expand_ranges(event.survivors)
+            if unrevoked := omitted - operator.revoked_devices:
+                yield (
+                    f"the survivors of epoch {event.epoch} omit device index {unrevoked.min()}, "
+                    "which is not revoked"
+                )
 
 
 def _get_newest_epoch(simulation: Simulation) -> Epoch:
