@@ -220,6 +220,9 @@ def test_a_rotation_keeps_all_links_and_the_remote_api(create_fleet):
     fleet.start_all()
     state = copy_state(fleet)
     lost_counts = [fleet.read_log(node).count("is down") for node in range(3)]
+    old_node = shutil.copytree(
+        fleet.get_directory(0), state.with_name("old-node"), ignore=shutil.ignore_patterns("data")
+    )
     old_states = []
     for number in range(2):
         old_states.append(copy_operator(state, f"old-{number}"))
@@ -233,6 +236,17 @@ def test_a_rotation_keeps_all_links_and_the_remote_api(create_fleet):
     shutil.copy(state / "ca.crt", fleet.state)
     fleet.wait_for_new_version(0, 1, 2)
     assert [fleet.read_log(node).count("is down") for node in range(3)] == lost_counts
+
+    # A client with the new ca.crt refuses an API whose certificate is from the old key.
+    fleet.kill_nodes(0, 1, 2)
+    shutil.rmtree(fleet.get_directory(0))
+    shutil.copytree(old_node, fleet.get_directory(0))
+    shutil.copy(old_states[0] / "ca.crt", fleet.state)
+    fleet.start_node(0)
+    wait_until(fleet.get_client(0).list_devices)
+    shutil.copy(state / "ca.crt", fleet.state)
+    with pytest.raises(NodeError, match="certificate"):
+        fleet.get_client(0).list_devices()
 
 
 def test_a_running_node_that_cannot_store_its_certificate_delays_the_retirement(create_fleet):

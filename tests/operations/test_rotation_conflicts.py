@@ -83,6 +83,10 @@ def test_the_reservation_of_a_lost_copy_needs_only_copy(fleet):
     assert count_successors(fleet) == [0] * 5
     assert run_rotate(fleet, state, "--only-copy").exit_code == 0
     wait_for_retirement(fleet, state, range(5))
+    # The reservation applies to one authority number only.
+    assert run_rotate(fleet, state).exit_code == 0
+    wait_for_retirement(fleet, state, range(5))
+    assert count_successors(fleet) == [2] * 5
 
 
 @pytest.mark.parametrize(

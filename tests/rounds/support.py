@@ -7,6 +7,7 @@ from meshfl.archive.layout import list_versions, read_model
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.protocol.history import Save
 from meshfl.protocol.records import compute_hash
+from meshfl.rounds.model_sets import open_model_set
 from meshfl.simulator.light_fleet import plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
@@ -114,3 +115,9 @@ def revoke_devices(simulation, device_ids):
     for device_id in device_ids:
         simulation.revoke_device(list(simulation.plan.placement.device_ids).index(device_id))
     simulation.run_for(1e-3)
+
+
+def drop_models(cache, model_hashes):
+    """Replace the set of `cache`. Changing it would affect other devices and cached transitions."""
+    kept = tuple(model for model in cache.models.values() if model.hash not in model_hashes)
+    cache._set_models(open_model_set(kept, cache.held.pinned.intersection(kept)))

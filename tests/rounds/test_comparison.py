@@ -14,6 +14,7 @@ from meshfl.simulator.light_fleet import (
 from meshfl.simulator.profiles import LINK_PROFILES
 from tests.rounds.support import (
     create_simulation,
+    drop_models,
     restart_node,
     run_rounds,
     run_to_round,
@@ -126,13 +127,20 @@ def test_the_best_version_still_limits_the_loss_after_each_disk_was_replaced(
     assert 0.1019 < max(losses) <= 0.103
 
 
+def drop_best_model(simulation):
+    hosts = simulation.get_hosts().values()
+    [best_hash] = {host.newest_epoch.record.clusters[0].best_hash for host in hosts}
+    caches = [device.models for host in hosts for device in host._devices.values()]
+    assert any(cache.get_model(best_hash) for cache in caches)
+    for cache in caches:
+        drop_models(cache, {best_hash})
+
+
 @pytest.mark.usefixtures("worsening_model")
 def test_a_best_model_that_only_the_archives_hold_still_limits_the_loss():
     with create_simulation(LightFleet(40, 5, 1)) as simulation:
         losses = list_served_losses(simulation, 5)
-        for host in simulation.get_hosts().values():
-            for device in host._devices.values():
-                device.models.models.pop(host.newest_epoch.record.clusters[0].best_hash, None)
+        drop_best_model(simulation)
         losses += list_served_losses(simulation, 10)
     assert max(losses) <= 0.103
 
@@ -163,9 +171,7 @@ def test_a_cluster_trains_although_no_disk_has_its_best_model(monkeypatch):
     with create_simulation(LightFleet(40, 5, 1)) as simulation:
         simulation.run_for(5.5)
         monkeypatch.setattr("meshfl.archive.layout.read_model", lambda *_: None)
-        for host in simulation.get_hosts().values():
-            for device in host._devices.values():
-                device.models.models.pop(host.newest_epoch.record.clusters[0].best_hash, None)
+        drop_best_model(simulation)
         run_rounds(simulation, 5)
     check_promises(simulation)
 

@@ -18,12 +18,11 @@ from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_
 from meshfl.protocol.round_messages import Gossip, HandOver
 from meshfl.protocol.settings import FleetSettings
 from meshfl.rounds.candidates import RoundInputs, build_candidate_sets
-from meshfl.rounds.model_sets import open_model_set
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.sums import merge_sums
 from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
-from tests.rounds.support import create_simulation, list_events, run_to_round
+from tests.rounds.support import create_simulation, drop_models, list_events, run_to_round
 
 DEVICE_COUNT = 100
 UPDATE = bytes(8)
@@ -141,7 +140,7 @@ def test_updates_from_an_older_model_are_not_counted():
 
 
 def test_members_with_different_bases_agree_on_a_substitute_for_a_lost_head(monkeypatch):
-    parents, lost_models = {}, set()
+    parents, lost_hashes = {}, set()
     build_candidate, retain_heads = LightAggregation.build_candidate, ModelCache.retain_heads
 
     def record_parent(aggregation, model, update):
@@ -149,21 +148,17 @@ def test_members_with_different_bases_agree_on_a_substitute_for_a_lost_head(monk
         parents[candidate] = model
         return candidate
 
-    def drop_lost_models(cache):
-        kept = tuple(model for model in cache.models.values() if model not in lost_models)
-        cache._set_models(open_model_set(kept, cache.held.pinned - lost_models))
-
     def lose_round_5(cache, epoch):
         retain_heads(cache, epoch)
         head = epoch.record.clusters[0].head
         if head.round == 5 and head.model_hash in cache.models:
-            lost_models.add(cache.models[head.model_hash])
-            drop_lost_models(cache)
+            lost_hashes.add(head.model_hash)
+            drop_models(cache, lost_hashes)
 
     def drop_late_copies(cache, models, push_models=ModelCache.push_models):
         # A copy that is in flight during the commit would otherwise survive.
         push_models(cache, models)
-        drop_lost_models(cache)
+        drop_models(cache, lost_hashes)
 
     def add_other_rounds(archive, versions, add_versions=NodeArchive.add_versions):
         add_versions(archive, [archived for archived in versions if archived.version.round != 5])
