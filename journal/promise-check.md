@@ -442,6 +442,32 @@ With 10 times `FIELD_BUDGET_BYTES`, it was ready after 18 s. The manual states t
 7 in the next 102, once two more fleets had started on those cores. Each of the 7 followed a collect wave that timed out or a tree that had lost a whole node, and the logs show peers that were silent beyond their timeout.
 That points to starvation, but does not prove it for the first run.
 
+## After the first count, the commit notice and the sample of 256
+
+Checked by someone who wrote none of the code, with `local_run.py` on 9 local processes and saturated cores. `meshfl verify` passed after each run.
+
+| Run | Commit | Options | Requests | Saved versions | Failed checks |
+|---|---|---|---|---|---|
+| 33 | a438a994 | `--all-faults --faults 20 --seed 1401` | 80,911 | 1,338 | `model_restored`, 31 of 4,014 |
+| 34 | a438a994 | Schedule B with `--seed 1402` | 274,429 | 1,138 | `model_restored`, 19 of 3,414; `witnesses`, 21 of 2,276 |
+| 35 | 08577c17 | `--all-faults --devices 3600 --faults 24 --seed 1403` | 73,443 | 716 | None |
+| 36 | 08577c17 | Schedule B without `--all-faults`, with `--faults 14 --seed 1404` | 181,778 | 771 | `available`, 1 of 59,331 |
+| 37 | b5bb7c69 | `--all-faults --devices 900 --faults 20 --seed 1405` | 62,342 | 868 | None |
+
+**Two checks predated recorded holders, and were replaced.** `model_restored` now requires each model on 3 nodes while all are ready, as in the section above.
+`witnesses` now judges membership in the epoch before the version, as `meshfl verify` does: in all 21 cases, a holder moved in the epoch that committed its model.
+
+**Run 36 failed on a 503 of `/readyz`,** 118 s after a blank disk. That replica then lacked only the last round of the last chain in its pull. After a restart, all nodes were ready
+within 26 s. The manual promises no time for this, but the check is unchanged, so a `dtls` run with a blank replica can fail it.
+
+| Simulated | Cases | Found |
+|---|---|---|
+| Campaign from seed 914000, `--defer-count` | 300 | [An undercount](bugs/undercount-after-futile-survey.md). Seed 914105 still fails: a generation counts only labeled survivors at first |
+| From seed 917001, `--min-devices 9000` | 3 | A generation's first round had no training sample; fixed |
+| From seeds 915000, 916001 (`--radio`), 918001 (`--regions`) and 919001 (`--partial-drift`) | 600 | Nothing |
+| Faults that never heal, in the first epochs, on `lan` and radio | 244 | No stall of a connected majority. Two undercounts are the open issue of a restart with a changed signature |
+| The same in a running fleet, with one-way cuts, flapping links and frozen disks at the root and its standby | 195 | No stall, and no lag over 3 epochs. The longest gap was 5.2 rounds, as at 22ad8368 |
+
 ## Figures at commit 07684d0f
 
 Before release 0.4.0, three fleets shared 9 two-core virtual machines, with an MTU of 60,000 and no radio delays. Under load, they
