@@ -42,7 +42,7 @@ Each row is the mean of 12 runs of 2,000 devices on the four meshes.
 | **Final** | | 137 s | |
 
 So moves during waves gain 50 s where links differ, and cost 19 s where all lose 10%. They stay. The final runs take 0.44 to 0.65 of release 0.4.0's time, 0.54 on average, and 2 of 12 miss 0.6.
-With 20,000 devices and seed 31, `regional`, `streets` and `feeders` take 0.45, 0.41 and 0.89. In the last, the survey lost 7% of the devices and the first round 20%, so over 1% needed further rounds to join.
+With 20,000 devices and seed 31, `regional`, `streets` and `feeders` take 0.45, 0.41 and 0.89. In the last, the survey lost 7% of the devices and the first round 20%, so over 1% needed the second round, which a bug below delayed.
 
 A sum that is sent into a failing link is still lost with its subtree. In one of four regions of 12,500, the first round had 3,520 answers and was repeated, so that region took 338 s, and the others 220 to 246 s.
 
@@ -68,3 +68,9 @@ The former test covered two rounds, so the first designs would have passed it. I
 
 `device replace` still floods one change of about 230 bytes (computed), because every node must refuse the old key. A set of many would cost a byte each, but the command takes one device.
 Bulk replacements use `enroll` and `revoke`. An enrollment onto a running node floods too, since no new hardware brings its body.
+
+## Two bugs that these runs found
+
+- On `feeders` with 20,000 devices, a collect wave took 226 s. A child's last reply had arrived over a stalled link, and when the link resumed, the parent waited for it again until the timeout.
+  The times above precede this fix.
+- In radio seed 5010, a device appended the parts of a neighbor's second epoch transfer to its first, and discarded the malformed result.

@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from meshfl.mesh.monitor import LinkMonitor
 from meshfl.mesh.reply_queue import MIN_PROBING_DEVICE_COUNT, ReplyQueue
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
@@ -47,6 +48,21 @@ def test_a_flush_that_arrives_with_its_request_leaves_time_for_the_answer(is_wor
         waves.finish_own_answer()
     port.call_later.call_args.args[1]()
     assert [reply.is_final for _, reply in take_messages(port)] == [True]
+
+
+@pytest.mark.parametrize("has_replied", [True, False])
+def test_a_wave_awaits_a_resumed_child_only_if_its_reply_is_due(has_replied):
+    port, waves = create_waves()
+    port.get_time.return_value = 0.0
+    monitor = waves.monitor = LinkMonitor(port, waves, lambda: 100, Mock())
+    waves.children[CHILD] = Reply(0, True, 1, 0, 0, ())
+    header = Mock(wave_id=WAVE_ID, sequence=1, hop_microseconds=65_000, min_awaited_count=2)
+    waves.open_wave(Mock(header=header), Mock(take_partial_answers=lambda *_: ()))
+    monitor.set_stalled(CHILD, True)
+    if has_replied:
+        waves.handle_reply(CHILD, Reply(WAVE_ID, True, 1, 0, 0, (), CollectAnswer()))
+    monitor.set_stalled(CHILD, False)
+    assert (CHILD in waves.pending) != has_replied
 
 
 def test_large_sums_wait_for_the_parent_and_keep_their_order():

@@ -46,5 +46,7 @@ class Monitor(Protocol):
 
     def count_stalled_devices(self) -> int: ...
 
+    def handle_final_reply(self, child: int) -> None: ...
+
     def update_watches(self) -> None:
         """The neighbors that the device waits for have changed."""
