@@ -53,6 +53,18 @@ by a few percent. Their totals of the households range from -1.5% to -2.5% at 4 
 | A drift of up to 80% of the offset | A load that grows by 3% a day was forecast 13% too high, since the network follows a persistent offset by itself |
 | The device's true past ratio of load to forecast | Not built. A forecast keeps no state, so it would replay at least 24 origins, at 24 times the cost (computed) |
 
+## The adapter's bias term
+
+After 200 rounds of the simulated protocol on all meters, one run each, with seed 31:
+
+| Adapter's gradient | Households | Substations | Buildings |
+|---|---|---|---|
+| Both former terms, without a calibration (seed 7) | -5.1% / -5.4% | +2.2% / +6.6% | +0.1% / +0.4% |
+| **No term against the bias** | -2.1% / -3.5% | +0.9% / +8.2% | 0.0% / +0.2% |
+| One term, on the calibrated mean's bias (`experiments/cluster_bias_term.patch`) | -4.6% / -4.2% | +0.1% / +3.5% | 0.0% / +0.2% |
+
+Each of the last two misses one target. The simpler one stays: the substations' net total is half of their absolute load, so its miss is 3.9% of that load. Why the term lowers the households' total is unknown.
+
 ## Steps of a single household
 
 The mean now reaches 0.65 of a threefold step after 9 hours and 0.75 after 30, against 0.53 and 0.62. The estimates contain the right level, but the perceptron gives them a quarter of the weight.

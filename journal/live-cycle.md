@@ -221,3 +221,13 @@ At first a sampled lag counted for three steps even among the newest, so a lone 
 In alternating runs, a forecast took 0.87 to 0.91 ms instead of 1.06 to 1.19 on a saturated machine, and about 0.53 instead of 0.69 on a less busy one. A single forecast and one of 96 leads gained nothing: the
 former takes about 15% longer, for the calibration's calls. In a node, a listing takes 0.78 ms per device, of which 0.06 ms is the scoring of live accuracy, and a post takes 0.03 ms. That **misses** 0.6 ms.
 No function that remains has over a tenth. Keeping their results between steps was not built: each reading changes the scale on which all of them depend.
+
+Three runs of `live_cycle.py` on two nodes of 12,500 devices, with 12 single forecasts a second, on a machine of 32 vCPUs that other work kept busy:
+
+| Load average | First cycle | Later cycle | Its readings, round and forecasts | Its CPU time per device |
+|---|---|---|---|---|
+| 43 to 37 | 20.1 s | 16.1 s | 0.35, 2.35 and 13.4 s | 1,310 µs |
+| 23 to 50 | 16.0 s | 21.1 s | 0.26, 3.21 and 17.7 s | 1,382 µs |
+| 37 to 18 | 16.2 s | 10.3 s | 0.16, 1.60 and 8.6 s | 905 µs |
+
+The first post takes 2.2 to 3.4 s, since it expands each generated history and builds its window.

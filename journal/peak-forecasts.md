@@ -98,3 +98,4 @@ Measured after 40 simulated rounds at 2,500 origins, on sums that the manual doe
 | Around the mean, then toward yesterday's peak plus the 90% quantile of its changes, by precision | 86.4% (71.4) | 96.4% (73.3) |
 
 The brackets here have the 90% quantile's loss only. The last option reaches 93.8% on the substations only if `peak_upper_kw` may lie below a step's `upper_kw`, which no distribution allows.
+With new seeds and 6,000 origins, the chosen option covers 83.8% on the large sums and 96.1% on the substations, so both still **miss** the target.
