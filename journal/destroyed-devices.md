@@ -33,10 +33,10 @@ Empty disks count nothing toward half of the roster, since they prove no interse
 
 | Scope | States | Scope | States |
 |---|---|---|---|
-| `statement` | 31,512 | `false_statement` | 1,080,039 |
-| `skipped_record` | 797,137 | `storm` | 1,177,429 |
-| `hidden_rival` | 655,331 | `five_in_a_storm` | 488,796 |
-| `intact_survivors` | 726,060 | `two_statements` | 904,386 |
+| `statement` | 29,773 | `false_statement` | 1,008,253 |
+| `skipped_record` | 737,352 | `storm` | 900,926 |
+| `hidden_rival` | 628,395 | `five_in_a_storm` | 459,090 |
+| `intact_survivors` | 654,992 | `two_statements` | 738,741 |
 
 Two further rules are each necessary:
 

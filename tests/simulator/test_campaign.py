@@ -142,6 +142,11 @@ def test_a_minority_of_the_sample_is_found(monkeypatch):
     assert "training stride of 3" in dict(run_sampled_case(1).failures)["wrong_weight"]
 
 
+def test_unsampled_members_that_did_not_vote_complete_no_majority(monkeypatch):
+    monkeypatch.setattr("meshfl.simulator.contributions.decode_indexes", lambda _: FrozenBitMap())
+    assert "training stride of 3" in dict(run_sampled_case(1).failures)["wrong_weight"]
+
+
 def test_unmarked_backups_of_an_earlier_roster_are_found(monkeypatch):
     monkeypatch.setattr("meshfl.simulator.disk.mark_backup", lambda store: None)
     assert "version_fork" in dict(run_seed(8).failures)

@@ -5,12 +5,14 @@ An update is the list of the devices that it holds, with repetitions. A model en
 
 import hashlib
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
+from pyroaring import BitMap
 
-from meshfl.protocol.history import Decide, Propose, Save
+from meshfl.protocol.history import Collect, Commit, Decide, Propose, Save
+from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.rounds.sampling import compute_training_stride, is_sampled
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
@@ -65,6 +67,11 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
         for head in record.heads
         if head.version == record.epoch
     }
+    voters = {e.epoch_hash: decode_indexes(e.voters) for e in events if isinstance(e, Collect)}
+    members: dict[Commit, BitMap] = defaultdict(BitMap)
+    for entry in simulation.entries:
+        if isinstance(entry.event, Commit):
+            members[entry.event].update(entry.devices)
     for save in dict.fromkeys(event for event in events if isinstance(event, Save)):
         # A lost model is left to the durability check. Other workloads list no contributors.
         model = simulation.read_model(save.model_hash) or b""
@@ -81,14 +88,17 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
         member_count = max(parent_count, new_count)
         stride = compute_training_stride(parent_count, None, sample_size)
         unsampled = [index for index in weights if not is_sampled(index, parent.epoch, stride)]
+        present = members[Commit(parent.epoch, parent.epoch_hash, save.cluster_id)]
+        present = present & voters[record.epoch_hash]
+        # Unsampled members count toward the majority, and with a stride above 2 can be one alone.
+        excused_count = sum(not is_sampled(index, parent.epoch, stride) for index in present)
+        bound = max(member_count / 2 - excused_count, _bound_half_sample(member_count, stride))
         name = f"{save.cluster_id} version {save.version}"
         if weight > 1:
             yield f"{name} holds the update of device index {device} {weight} times"
         elif unsampled:
             yield f"{name} holds the update of device index {unsampled[0]}, which is not sampled"
-        elif len(weights) < HOLDER_COUNT or len(weights) <= _bound_half_sample(
-            member_count, stride
-        ):
+        elif len(weights) < HOLDER_COUNT or len(weights) <= bound:
             yield (
                 f"{name} holds the updates of {len(weights)} of {member_count} members, "
                 f"at a training stride of {stride}"
