@@ -33,7 +33,7 @@ three checkers. Small stream fleets keep their choice wave. It costs them millis
 | Shards of the table on a few devices | Not built: the proposer needs a revoked device's label while a cut may hide its shard. It alone would also bound the download of a blank disk |
 | **8,192 labels per epoch, in rotation, after the first models** | About 2 kB per round. A region of 12,500 devices takes 2 epochs, and 400,000 devices take 49, or 12 hours |
 
-All labels come at once if they may end a cluster's pause. A repartition waits until no voter is unlabeled, since it would count such a device in its former cluster too.
+All labels come at once if they may end a cluster's pause, and before a generation starts. A repartition waits until no voter is unlabeled, since it would count such a device in its former cluster too.
 
 ## What failed first
 
@@ -47,6 +47,7 @@ All labels come at once if they may end a cluster's pause. A repartition waits u
 ## Limits
 
 - Until a device has its label, its revocation or blank disk leaves a count one too high. A dead device keeps such a surplus, of at most one per cluster, until it is revoked.
+- That surplus cannot be removed. If 20 blank disks ask for one cluster while 20 unlabeled devices are dead, either group may be the one that it counts. The record takes the higher count, which can only pause.
 - The radius is a heuristic: [a reach of one radius](member-counts.md#an-upper-bound-instead-of-the-estimate) missed 2 devices with drifting signatures.
 - One log of over 65,536 devices on field links uses ambiguous counts too. Each rises to the number of members that answer, so it is too low only by silent devices.
 - A blank disk still downloads the whole table, and a repartition's choice wave sends every label up the tree.

@@ -462,7 +462,7 @@ within 26 s. The manual promises no time for this, but the check is unchanged, s
 
 | Simulated | Cases | Found |
 |---|---|---|
-| Campaign from seed 914000, `--defer-count` | 300 | [An undercount](bugs/undercount-after-futile-survey.md). Seed 914105 still fails: a generation counts only labeled survivors at first |
+| Campaign from seed 914000, `--defer-count` | 300 | [An undercount](bugs/undercount-after-futile-survey.md). In seed 914105, a generation counted only labeled survivors at first; its collect wave now asks for all labels |
 | From seed 917001, `--min-devices 9000` | 3 | A generation's first round had no training sample; fixed |
 | From seeds 915000, 916001 (`--radio`), 918001 (`--regions`) and 919001 (`--partial-drift`) | 600 | Nothing |
 | Faults that never heal, in the first epochs, on `lan` and radio | 244 | No stall of a connected majority. Two undercounts are the open issue of a restart with a changed signature |

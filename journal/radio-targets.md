@@ -72,5 +72,6 @@ Bulk replacements use `enroll` and `revoke`. An enrollment onto a running node f
 ## Two bugs that these runs found
 
 - On `feeders` with 20,000 devices, a collect wave took 226 s. A child's last reply had arrived over a stalled link, and when the link resumed, the parent waited for it again until the timeout.
-  The times above precede this fix.
+  The times above precede this fix. With it, that run takes 430 instead of 586 s, or 0.65 of release 0.4.0's time, and seeds 31 to 33 take 135 s.
+  Seed 32 with 20,000 devices took 401 s on `bridges` and 475 s on `feeders` before it.
 - In radio seed 5010, a device appended the parts of a neighbor's second epoch transfer to its first, and discarded the malformed result.

@@ -46,7 +46,7 @@ def test_dead_devices_without_a_label_pause_no_complete_cluster(is_wiped):
         assert len({entry.event.cluster_id for entry in collect_entries(simulation, 10, Save)}) == 2
 
 
-@pytest.mark.parametrize("has_changed", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("has_changed", [False, True])
 def test_a_restart_before_the_first_commit_leaves_no_count_too_low(has_changed, signatures):
     with start_simulation(LightFleet(100, 1)) as simulation:
         check, restarted = MinorityCheck(simulation), list(range(70, 80))
@@ -61,7 +61,7 @@ def test_a_restart_before_the_first_commit_leaves_no_count_too_low(has_changed, 
     assert not check.violations
 
 
-@pytest.mark.parametrize("storm_epoch", [12, pytest.param(3, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("storm_epoch", [12, 3])
 @pytest.mark.usefixtures("signatures")
 def test_a_generation_counts_its_survivors_from_its_first_epoch(storm_epoch):
     with start_simulation(LightFleet(100, 1)) as simulation:

@@ -10,7 +10,9 @@ from meshfl.protocol.records import Epoch
 from meshfl.protocol.votes import Votes
 
 
-def add_attendance(vote: Votes, membership: Membership, head: Epoch, is_confirmed: bool) -> Votes:
+def add_attendance(
+    vote: Votes, membership: Membership, head: Epoch, is_confirmed: bool, needs_label: bool = False
+) -> Votes:
     """Return the granted `vote` with the device's request to join, and its label if that is due.
 
     `is_confirmed` means that the boot is confirmed, as a member or a learner of a cluster.
@@ -23,7 +25,7 @@ def add_attendance(vote: Votes, membership: Membership, head: Epoch, is_confirme
     reported_id = None
     if label == SELF_ASSIGNED and membership.may_presume_cluster(head):
         reported_id, requested_id = target, None
-    elif label in UNLABELED and (target or index not in list_deferred_devices(head)):
+    elif label in UNLABELED and (target or needs_label or index not in list_deferred_devices(head)):
         reported_id = membership.get_counted_cluster(head)
         if label == SELF_ASSIGNED and membership.is_signature_known and not membership.signature:
             # It makes the member provisional.

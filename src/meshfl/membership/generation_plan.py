@@ -10,10 +10,13 @@ from pyroaring import AbstractBitMap, BitMap
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import NO_DEVICES
+from meshfl.membership.choices import decode_vote_sets
+from meshfl.membership.table_updates import update_table
 from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Epoch, Version
+from meshfl.protocol.votes import Votes
 
 
 def format_generation_prefix(region_prefix: str, random_hex: str) -> str:
@@ -21,14 +24,22 @@ def format_generation_prefix(region_prefix: str, random_hex: str) -> str:
 
 
 def plan_generation(
-    previous: Epoch, roster: AbstractBitMap, policy: Policy, prefix: str
+    previous: Epoch, roster: AbstractBitMap, policy: Policy, prefix: str, votes: Votes | None = None
 ) -> ProposeRecord:
-    """`policy` names the clusters as `previous` does. Only its pending rollbacks are kept."""
+    """`policy` names the clusters as `previous` does. Only its pending rollbacks are kept.
+
+    `votes` of a collect wave after `previous` report the clusters of its unlabeled devices.
+    """
     partition = rename_clusters(previous.partition, prefix)
     cluster_ids, entries = decode_partition(partition).cluster_ids, previous.record.clusters
     new_ids = dict(zip(previous.cluster_indexes, cluster_ids, strict=True))
     provisional = BitMap().union(*(decode_indexes(entry.provisional) for entry in entries))
-    table = restrict_member_table(previous.member_table, roster, provisional)
+    table = previous.member_table
+    if votes and (reported := decode_vote_sets(votes.members)):
+        table = update_table(previous, previous.roster, reported)
+        for index, devices in decode_vote_sets(votes.learners).items():
+            provisional |= devices & reported.get(index, NO_DEVICES)
+    table = restrict_member_table(table, roster, provisional)
     clusters = tuple(
         ClusterEntry(_build_origin(cluster_ids[index], entry.head), table.count(index))
         for index, entry in enumerate(entries)
