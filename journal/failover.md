@@ -96,7 +96,7 @@ and a traced node handled all three about three times.
 | Change | Result |
 |---|---|
 | A standby whose parent's node is lost becomes a root without a search | No census in 3 of 3 runs of 150,000 devices on 12 nodes |
-| The root of any other fragment waits 10 repair times before its first census | Not measured alone. Censuses had been 40% of the failover's CPU time |
+| The root of any other fragment waits 10 repair times before its first census, since censuses had been 40% of the failover's CPU time | **Removed.** On 32 nodes of a contended host, the round took 7.4 to 13.8 s with it and 8.1 to 11.5 s without (four alternating runs). With hops of 20 ms, a simulated double fault took 2.5 s instead of 1.1 s |
 | A device without a remote neighbor skips the border search's ranking | Not measured alone |
 
 From the kill to the end of the first collect wave took 2.2 to 2.6 s in those runs, against 2.8 and 4.0 s in two earlier runs on 16 nodes (measured on a busy machine).
