@@ -12,7 +12,7 @@ Three cases of 120 devices sat at 20 kB per interval. They run up to 2.4 rounds 
 | None before the second early round | 17.4 | An orphan would miss the operator's rollback for up to an interval |
 | **For the devices that were told of a pause** | 17.5 | Kept |
 
-The worst case still sends 27 kB per interval, or 12 kB per round. Fewer early rounds would delay each restarted device of a pilot, so the test now limits the bytes per round, and the rounds per interval.
+The worst case still sends 27 kB per interval, or 12 kB per round. Fewer early rounds would delay each restarted device of a pilot, so a second test limits the bytes per round, and the rounds per interval. The test of the budget per interval stays, with an expected failure for the case at 20.5 kB.
 
 ## Bytes per round
 

@@ -40,6 +40,18 @@ def test_a_finite_survey_avoids_most_poor_links_and_leaves_their_qualities(tmp_p
     assert poor_shares[0] > 0.2 and poor_shares[1] < 0.02
 
 
+OVER_BUDGET = pytest.mark.xfail(strict=True, reason="docs/reference/known-issues.md")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [pytest.param(case, marks=OVER_BUDGET if case.mesh == "regional" else ()) for case in CASES],
+    ids=lambda case: case.mesh,
+)
+def test_a_device_sends_at_most_20_kilobytes_per_interval(case):
+    assert run_case_once(case)["mean_kilobytes"] <= 20
+
+
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.mesh)
 def test_a_device_sends_at_most_20_kilobytes_per_round(case):
     """So small a fleet can afford early rounds after its faults: up to 2.4 rounds per interval."""
