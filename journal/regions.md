@@ -21,6 +21,7 @@ With messages (`benchmarks/radio/region_availability.py`, 12,800 devices in 32 r
 |---|---|---|
 | Two crossing cuts, 256 nodes | 16.6% | 84.5% (80.6 to 89.3%) |
 | The same on 1,000 nodes, as at 400,000 devices | Not run | 86.4% (84.5 to 90.3%) |
+| The same with 400,000 devices in regions of 12,500, seeds 11 to 13 | Not run | 90.3% (88.8 to 91.5%) |
 | Towns without bridges | 0% | 99.1% |
 | Storm | 100% | 96.8% (93.0 to 100%) |
 
@@ -132,3 +133,20 @@ use the same quorum, and were not run there. The other rows are one seed of 12,0
 
 Measured on 4 busy cores, `init` takes at most 95 s and 6.8 GB for 4 million devices in 320 regions. `verify` holds one region per worker process. For 1 million devices and 11 rounds it
 takes 22 s, and `report` takes 45 s and 2.1 GB before it evaluates the models.
+
+## 4,000,000 devices on real nodes
+
+One run at 6bc548f6, with 320 nodes of one region each on 32 cores, 28 days of history and 5% churn. P1 to P4 held over 4,369 epochs and 32,276 versions, and the clusters' ARI was 1.0.
+
+| Figure | Result |
+|---|---|
+| Last first epoch; round 1 saved; served by 99% | 105 s; 145 s; 181 s |
+| Memory | 21.8 kB per device |
+| CPU time per device and round | 491 µs, against 165 µs with 400,000 devices in one log |
+| Waves that timed out | 714 of 14,436 |
+| Epochs until a restarted device serves: p99; maximum | 2; 4 |
+
+**Wrong guess: 73 to 95 s,** computed from one node with a core of its own. Each region trains about 2,000 devices in a round, and the regions that are ahead run their next rounds back to back,
+which delays the others' first. Ten processes per core probably also lose their caches; that was not measured.
+
+The launcher got no more CPU time than a node, and fell minutes behind the histories, so its priority was raised by hand after about 7 minutes. The figures come from the histories' timestamps.

@@ -404,3 +404,17 @@ Measured on a busy 32-core machine against 0.3.0, unless noted. The journal has 
 | Contact over added field links | 0.35 kB per link and round (computed) |
 | Readiness | Nodes are unready from a revocation until its epoch. A repartition, `horizon` or `model` waits up to 3 epochs for an ending cluster's witnesses |
 | Import from the whole input | 1.5 to 1.8 times the CPU time. Parsing a quoted CSV file takes up to 4 times as long, also on a node |
+
+## 6bc548f6 against 0.4.0
+
+Seed 613, three alternating runs of 8 rounds, with a random node killed in the last. The first pair ran on a contended host.
+
+| Figure | 0472691 | 6bc548f6 |
+|---|---|---|
+| Time to model | 18.1, 13.9 and 15.9 s | 12.5, 10.8 and 12.2 s |
+| Round, p50 | 5.9, 4.6 and 4.5 s | 3.8, 3.6 and 3.4 s |
+| Slowest round | 6.7, 5.4 and 9.1 s | 6.5, 5.4 and 4.6 s |
+| CPU time per device and round | 260, 219 and 229 µs | 193, 162 and 165 µs |
+
+The ratio of 0.77 misses the target of 0.52. The survey still ends after 7 to 8 s, and half of its CPU time is [readings and signatures](survey-cost.md). [The protocol's share](device-cpu.md)
+would need compiled arrays. In two of the three runs, 99% served the first model 1.5 s after its save instead of 0.6 s, which is not diagnosed.
