@@ -10,15 +10,19 @@ import argparse
 import math
 import sys
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.runtime.node_probes import ForecastProbe, ResourceSampler, draw_uniform_targets
+from benchmarks.time_breakdown import phases, traced_node
 from meshfl.admin.settings import get_run_defaults, parse_assignments
+from meshfl.checker.files import read_history
 from meshfl.checker.verify import verify_histories
 from meshfl.errors import MeshflError
 from meshfl.faults.schedule import Crash, FaultSchedule, Pause
@@ -54,7 +58,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--fault-target", choices=("random", "proposer"), default="random")
     parser.add_argument("--sample", type=int, default=DEFAULT_SAMPLE_SIZE, help="evaluated devices")
     parser.add_argument("--output", type=Path, help="new directory that keeps the run's files")
+    parser.add_argument("--trace", action="store_true", help="print where the nodes' time goes")
     arguments = parser.parse_args()
+    if arguments.trace and (arguments.region_size or arguments.rounds < 2):
+        parser.error("--trace needs one log, and --rounds of at least 2")
     if min(arguments.devices, arguments.nodes, arguments.rounds, arguments.sample) < 1:
         parser.error("--devices, --nodes, --rounds and --sample must be at least 1")
     if arguments.fault and arguments.rounds < 2:
@@ -78,6 +85,19 @@ def plan_fault(arguments: argparse.Namespace) -> FaultSchedule | None:
         duration_seconds=FAULT_DURATION_SECONDS,
     )
     return FaultSchedule((fault,))
+
+
+def build_traced_command(arguments: list[str], fault_control: bool) -> list[str]:
+    options = ["--fault-control"] * fault_control
+    return [sys.executable, "-P", traced_node.__file__, *arguments, *options]
+
+
+def format_breakdown(local_fleet: LocalFleet) -> str:
+    traces = [
+        phases.NodeTrace(path.with_name(traced_node.TRACE_FILE).read_text(), read_history(path))
+        for path in local_fleet.history_paths
+    ]
+    return phases.format_table(traces, min(trace.end_time for trace in traces))
 
 
 def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFleet, dict[str, Any]]:
@@ -110,7 +130,9 @@ def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFlee
     options = RunOptions(
         arguments.rounds, arguments.churn, faults=plan_fault(arguments), seed=arguments.seed
     )
-    local_fleet = run_fleet(fleet, state_directory, options, measure_nodes)
+    tracing = mock.patch("meshfl.launcher.node_process.build_command", build_traced_command)
+    with tracing if arguments.trace else nullcontext():
+        local_fleet = run_fleet(fleet, state_directory, options, measure_nodes)
     latencies = probe.collect_latencies()
     percentiles = np.percentile(latencies or [math.nan], [50, 99, 100], method="higher")
     return local_fleet, {
@@ -174,6 +196,8 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
     summary |= {"verdict": verdict, "time_to_model": result}
     write_json_report(directory / "report.json", summary)
     print(result.format_text())
+    if arguments.trace:
+        print(format_breakdown(local_fleet))
     is_stalled = summary["unfinished_round_count"] > 0
     return 0 if verdict.passed and result.seconds is not None and not is_stalled else 1
 

@@ -24,7 +24,7 @@ def return_false(*_):
 # For each variant, the attributes under meshfl.mesh that it replaces.
 VARIANTS = {
     "default": {},
-    "no-standby": {"tree.Tree.is_standby": return_false},
+    "no-standby": {"tree.Tree.get_succession_seconds": lambda _: None},
     "no-border-search": {
         "succession.Succession._search_border": return_false,
         "reparenting.Reparenting._has_lost_node": return_false,

@@ -17,6 +17,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Exact member counts](member-counts.md)
 - [A complete member table, and first models without a choice wave](complete-member-table.md)
 - [Counts from the first survey, and a member table that fills at a fixed rate](paced-member-table.md)
+- [Counts through restarts and generations, before the table is complete](counts-without-labels.md)
 - [Lists of restarted devices follow their requests](routed-marker-lists.md)
 - [Locked clusters and learners](locked-clusters.md)
 - [IFCA, DFCA and unclustered gossip learning](clustered-baselines.md)
@@ -96,6 +97,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Rounds on radio: the busiest device and the critical path](radio-rounds.md)
 - [Large fleets on radio: a regression, and what remains](large-radio-fleets.md)
 - [The busiest device](busiest-device.md)
+- [Where the time goes on the simulated radio](radio-time-breakdown.md)
 - [A transport for one-device nodes on radio](field-transport.md)
 - [Stalls that no failure detector saw](silent-stalls.md)
 - [Weather travels by zone, on the tree](weather-relay.md)
@@ -134,6 +136,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 
 ## Speed
 
+- [Where the time goes](time-breakdown.md)
 - [Time to model at 400,000 devices](time-to-model.md)
 - [The cost of the survey outside the protocol](survey-cost.md)
 - [The cold start](cold-start.md)
@@ -158,6 +161,8 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Testing the consensus core](consensus-tests.md)
 - [The fault campaign](fault-campaign.md)
 - [The independent promise check](promise-check.md)
+- [The promise check of release 0.5.0](promise-check-0.5.0.md)
+- [The release check of 0.5.0](release-check-0.5.0.md)
 - [Observing a run](run-observation.md)
 - [Result archives](result-archives.md)
 

@@ -147,6 +147,18 @@ In an earlier profile, the analogs' features took 40% of the time at 4 leads, th
 Chunks of 48 rows instead of 24 gained at most 5%, and chunks of 1,600 leads instead of 800 gained 5 to 12%, for twice the temporary memory.
 The network runs on blocks of 32 leads, so that one forecast of 192 leads needs 2.4 MB.
 
+## Meters without adjacent readings
+
+The network's unit is a device's usual change per step. A meter that reports every two hours has none, so its unit was the rounding error, and its interval a fifth as wide as it should be.
+Such a row now takes the changes between its consecutive readings; every other row is unchanged. Measured a day ahead with every eighth reading of 20 days, without a cluster:
+
+| Meters | MAE | Coverage at the meter's times | At all steps |
+|---|---|---|---|
+| 128 households | 1.21 to 1.09 | 40% to 72% | 15% to 57% |
+| Substations | 1.04 to 0.95 | 46% to 83% | 10% to 42% |
+
+No analog has a load between those times, so the interval there is still too narrow.
+
 ## Figures at commit 07684d0f
 
 ### Accuracy

@@ -20,6 +20,7 @@ Only the chosen options were built.
 | Enrollment bodies and stored weather | Valid from an authenticated peer, if they precede the rotation. No API accepts them | Signing them again: a body has up to 20 holders and a copy in the node directory, and each device would download its zone's history |
 
 The last choice leaves a gap. The old key together with a valid node key can forge an old body or old weather for a node that lacks it. A node with a valid key can already lie in its sums.
+Closing it needs the new key's signature on each body and issue. Refusing them instead would cut off each enrolled node whose neighbor has a blank disk.
 
 The introduction is followed at once by a change of the new key. Without that, a blank disk that already knows the new key would stage the introduction for ever.
 
@@ -36,6 +37,11 @@ The introduction is followed at once by a change of the new key. Without that, a
 - **That clients can get the new `ca.crt` afterwards.** A node's API presents its new certificate as soon as it arrives, which is weeks before the end on a large radio fleet.
   Each client that had loaded the old file failed from then on, the metering software included, and an outdated copy of the state directory reported a revocation as merely
   unpublished. The API now sends the endorsements. Failing gave no protection, since such a client trusts the old key either way.
+- **That a bound on the publication limits the old key to old weather.** It could sign any `issue_time` under an old publication, and a zone ignores all issues before its newest one.
+  The bound now covers `issue_time` too.
+- **That a revoked node always names itself.** If it has missed a rotation, it cannot verify a peer without the endorsements, and ends the handshake before it sends its certificate.
+  After a failed handshake, an acceptor now sends them in the next one from that host, and lets a retired certificate reach the transport, which refuses it. Sending them
+  while any key is revoked would cost 930 bytes in every handshake. The health names a retired certificate only if that node is known as revoked, since the old key can certify any name.
 
 ## Results
 

@@ -29,14 +29,38 @@ The network and its quantiles stay, so no median changes. A second stage correct
 | The network | -6.2% / -10.1% | 1 | -2.9% / -6.1% | 1 | 1 |
 | The first perceptron alone | -4.6% / -6.5% | 1.000 / 1.002 | -2.5% / -5.5% | 0.994 / 0.994 | 1.001 / 0.989 |
 | The drift alone (meters weighted equally, from -7.7% / -11.6%) | -5.1% / -8.4% | 0.993 / 1.002 | -0.2% / -3.2% | 0.999 / 0.992 | 0.999 / 1.011 |
-| **Both, as shipped** | -1.5% / -3.7% | 0.998 / 1.011 | -1.0% / -3.5% | 0.999 / 0.990 | 0.994 / 1.007 |
+| **Both** | -1.5% / -3.7% | 0.998 / 1.011 | -1.0% / -3.5% | 0.999 / 0.990 | 0.994 / 1.007 |
 
 The adapter's two terms against the bias are deleted, which also saves four passes of the network per gradient.
 
 The drift's constants were chosen on the tuning meters, which share their cold spell with the final ones. So the final bias is independent in the meters, but not in the weather.
-The shipped perceptron is one of seven runs that differ in the penalty and the steps.
-It was trained just before the [sampled lags](live-cycle.md#with-the-analog-network) got their weights, so the command now gives a similar one, not the same. It was chosen because it fails no test that passed before; the others failed up to two, mostly
-by a few percent. Their totals of the households range from -1.5% to -2.5% at 4 leads.
+
+## Which run is shipped
+
+The figures above are from a perceptron that was selected among seven runs, which differed in the penalty and the steps, because it failed no test that had passed before.
+The others failed up to two, and their totals of the households range from -1.5% to -2.5% at 4 leads. So those tests were no independent evidence for it. It also predated the weights of the
+[sampled lags](live-cycle.md#with-the-analog-network), and the committed command had never run from start to end.
+
+That command, run once with its defaults at commit 26106f47, took 16 minutes of CPU time and gave another file: the matrices correlate by 0.74 to 0.81. **That file is shipped, without a selection.**
+The default penalty and steps are still those of the selected run. It reads only generated loads. Its SHA-256 starts with 8359e379 (NumPy 2.4.6, AMD EPYC); a second run was not compared.
+
+| On the other meters, without a cluster (`--rows 1::2 --seed 9377`) | Selected | Shipped |
+|---|---|---|
+| Households' total | -2.0% / -4.4% | -2.4% / -5.1% |
+| Their sums' total | -0.9% / -3.2% | -0.9% / -3.3% |
+| Substations' total | +0.2% / +0.3% | +0.3% / -0.2% |
+| RMSE of each of these | 1 | 0.998 to 1.002 |
+| A household's threefold step after 30 hours (2 tests) | Fails | Passes |
+| A lone spike three steps ago raises the mean by at most 10% | Passes | 12% |
+| The day-ahead total after a day at 1.4 times the load is within 7% | Passes | 9% too low |
+
+The last two are now expected failures, with their limits unchanged. Training again until they pass would repeat the selection.
+
+The network and the adapter's basis are from commit 26ac734f. Their commands now see the sampled lags, so they give other files than the shipped ones.
+
+The stored forecasts of `tests/compatibility/analog-versions/44bcfffa.npy` were rewritten twice for the calibration and the lags, and moved by at most 0.26%. No release has that version.
+Its loads are smooth, so it pins the network, but hardly the calibration. A `linear` and an `mlp` model that release 0.4.0 trained on the buildings have the same validation loss in both releases, to every digit.
+Their served medians differ by 1.5% and 1.9% of the mean load, since the network now serves them, and have 0.97 and 0.94 of the former error.
 
 ## Rejected
 
@@ -69,3 +93,19 @@ Each of the last two misses one target. The simpler one stays: the substations' 
 
 The mean now reaches 0.65 of a threefold step after 9 hours and 0.75 after 30, against 0.53 and 0.62. The estimates contain the right level, but the perceptron gives them a quarter of the weight.
 It prefers the upper quantile, which the network leaves too low, since it takes the larger appliances for faults. More steps in training, the recent skew as an estimate, and wider knees did not change that.
+
+## Figures with the shipped file
+
+One run each at commit 53d970c8, measured offline or after 200 simulated rounds. The overload alarms, the weather's gain and the buildings' totals in the manual are from the selected file.
+
+| Figure | Before | Now | Target |
+|---|---|---|---|
+| Total of all households, through the protocol | -2.1% / -3.5% | -2.5% / -4.0% | 3% / 6% |
+| Of the substations | +0.9% / +8.2% | +1.0% / +7.2% | **Missed** a day ahead |
+| Of the untuned households as one cluster, with a new seed | -4.3% / -5.2% | -4.7% / -5.8% | **Missed** at 4 leads; without the cluster it is -2.4% / -5.1% |
+| Episodes over 3 times the oracle's error, with a new seed (9377): trained kinds | 0.9% / 4.1% | 0.9% / 4.1% | 3% / 5% |
+| Untrained kinds | 2.0% / 12.7% | 2.3% / 13.3% | **Missed** a day ahead |
+| The worst mean score at 4 leads; now that of a swapped meter | 1.60 | 1.71 | 1.7; the seed decides |
+| The mixed fleet's error over the private model's, training alone and one model for all | 0.994, 0.998, 0.998 | 0.996, 1.000, 1.000, each within 0.006 | |
+| R² of two consecutive updates at 2 and 27 days | 0.42, 0.15 | 0.419, 0.154 | No rise |
+| With live accuracy at 27 days; with the network at 7, against 0.19 without it | 0.155; 0.17 | 0.154; 0.182 | No rise |

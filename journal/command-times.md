@@ -87,7 +87,9 @@ With 400,000 devices on 1,000 mock nodes, `status` took 2.0 to 3.2 s. The dashbo
 ## What was left
 
 - **A listing of forecasts** is the slowest route by a factor of 40, and a repeated one costs the same. See [the live cycle](live-cycle.md).
-- **A repeated post** of the same readings takes five times as long as the first. The cause was not profiled.
+- **A repeated post** took five times as long as the first, since each device summed its step again from the log. The newest reading is now replaced in
+  place if its step has no other: 6 µs instead of 300 µs per device, against 8 µs for a new one (measured). Skipping equal loads was rejected,
+  because the time of a post would then confirm a guessed load. A post that repeats earlier steps still costs about 250 µs per device.
 - **The evaluation of a report.** Fewer origins per device would add noise to the error of the fleet's total, and so change what it means.
 - **Startup.** Avoiding NumPy would save a client command 0.06 of 0.4 s, but needs lazy imports in the protocol's records.
 - **`import`** is linear, with a flat profile, on one core: 0.7 µs and 47 bytes per Parquet row. A month of 400,000 meters would take 13 minutes and 50 GB (computed).

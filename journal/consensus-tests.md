@@ -51,6 +51,9 @@ the policy later added 11 more without a test. With all those tests, 33 of 736 s
 | 4 | The thresholds between the encodings of a vote set move by one | Either choice is valid |
 | 1 | No base epoch for a newer record | Its bundle is complete |
 
+The core has since more than doubled. At commit 136bb5b1, 256 of 1,606 mutants survive the same selection of tests. They are not classified: many are in functions that only the
+search or the simulator calls, and neither is part of that run.
+
 ## The minority check and moves
 
 The first check compared each proposal with the devices' true clusters. Seed 1295 fails that: devices

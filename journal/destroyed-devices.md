@@ -55,12 +55,28 @@ Two further rules are each necessary:
   and even a proposer without the statement recovers it. Its rank is its ballot plus a constant, so no message changed.
   That made the rule unnecessary that the survivor quorum never abandons a record: only another generation replaces it. The rule is deleted.
 - An acceptor kept a generation's record behind any epoch in its gap, even those of another generation with a lower random number. So a proposer that stopped after its own
-  vote undid, in half of the draws, all training until its return. It now forgets the record once it learns of another generation. Keeping it guaranteed nothing, since the
-  voters of that one suffice for its successors. The search missed this because it is no safety violation. Behind the former generation the record must stay, since it may
-  be decided; that is a known issue for a statement that the fleet never gets, or discards.
+  vote undid, in half of the draws, all training until its return. It now forgets the record once it learns of another generation. The search missed this because it is no safety violation.
+- That forgetting was then safe behind any other generation. With further revocations, the two rosters have disjoint majorities: in a script with nine voters and one old disk,
+  1,000,001,500,101 was served after 1,000,004,500,201. The acceptor now forgets only if the rosters are equal.
+- That a ballot can carry over to any later head. A generation's record is a valid successor of each epoch that it skips, so a proposer that learned such an epoch created a second
+  record under the same ballot. Phase 1 could not rank the two, and both were decided with intact disks. It needs four rounds of phase 1, and the scopes had three; `carried_ballot` finds it.
 - The search gives each list of devices its own `first_epoch`, but further revocations reuse a pending statement. Their smaller quorum could miss a decided generation and
   draw a lower number: 1,000,000,500,201 was served after 1,000,000,500,901 in a script with eight voters and two old disks. Each revoked device now adds 1,000,000 to the number.
 - On field links the list of absent devices could be a round interval old, and so name a pole that had been repaired. During a pause, a query now starts a census if the last is a minute old.
+
+## A record that the fleet has passed
+
+A proposer that is cut off after its own vote keeps a generation's record. If the others resumed without it, its return reset their training to the record's parent.
+
+| Option | Verdict |
+|---|---|
+| The acceptor forgets the record two epochs later | Unsafe on paper. One old disk in the survivor quorum hides any number of epochs, so the acceptor sees the same if the record was decided |
+| The proposer ignores the record if the other voters are a quorum | Safe, since their votes alone could have arrived. But the acceptor never votes again, and a later pause would recover an even older record |
+| The acceptor forgets once three quarters of the roster report no such record | Safe on paper, but it needs a new message, and does nothing for a fleet with a quarter absent |
+| **If the other voters are a quorum, the proposer starts a higher generation from its head** | Chosen. It equals a further statement together with lost votes, and the acceptor's record ends as any other |
+
+Such an acceptor adds 4 bytes to its vote set, so no message type changed. The cost is new cluster identifiers, which the operator had asked for.
+Without that quorum the record must be recovered: `replace_any_generation` decides two generations with intact disks.
 
 ## Results
 

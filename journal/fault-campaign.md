@@ -142,3 +142,8 @@ With the upper bound on a new partition's counts, 19,999 of 20,000 schedules pas
 `stalled_cluster`: m4-3 gets no version in epochs 774802 to 774806, although the record counts 5 members and all 5 train and
 vote. It follows a rename, a repartition and a power loss, under a cut that flaps every 1.8 s. It passed at 0112fbb, and
 has not been traced.
+
+## 20,000 schedules for release 0.5.0
+
+At d30965e1, seeds 800,000 to 819,999 ran with the compiled build. One failed, seed 816370, which also fails at 26106f47. A device that was enrolled during a flapping cut voted as empty in epochs 6 to 8, was
+confirmed by epoch 8, and first served version 9, one round beyond the bound. Why epoch 7 did not confirm it was not traced. It is a known issue with a strict xfail.

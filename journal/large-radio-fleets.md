@@ -228,3 +228,27 @@ With `--region-size 12500 --warm-up-minutes 10 --workers 18`, one run at ba13f63
 | Busiest device over the mean | 10 | 15 |
 
 Those 25 minutes took 17 minutes to simulate on a busy machine.
+
+## A root's death in one log of 400,000 (open)
+
+Simulated once at d30965e1, with the compiled build:
+
+```sh
+python -m benchmarks.radio_field --meshes regional --devices 400000 --seeds 1 --first-seed 41 --conditions restarts+surveyed+cut+root \
+    --warm-up-minutes 15 --intervals 12 --workers 24 --list-waves
+```
+
+The first version was decided at 417 s. The waves of the five rounds after it took 156 to 197 s until the decision. The root then died in a propose wave, at about 4,320 s.
+
+| Time | Wave of the elected root | Replies | Duration |
+|---|---|---|---|
+| 5,090 s | Census | 253,164 | 307 s |
+| 5,502 s | Collect | 82,835 | 411 s |
+| 5,662 s | Census | 106,648 | 160 s |
+| 6,148 s | Census | 270,417 | 484 s |
+
+**No version was saved in the 2,000 s after the death, which is over two deadlines.** The run was stopped at 6,338 s, before its cut, so its history is not verified. Those 2,000 s took 37 minutes to simulate.
+A run at 26106f47 also closed no large wave in the 580 s that it was followed.
+
+The cause was not traced. The elected tree had a quorum once, and then lost two thirds of its devices, so it was still changing. Field links have no standby, and elect by provisioned rank.
+With 20,000 devices, the same conditions pass `verify`. No test is small enough to run in CI and known to show this, so the known issue names the command. Regions of 12,500 avoid a tree of this size.

@@ -231,3 +231,19 @@ Three runs of `live_cycle.py` on two nodes of 12,500 devices, with 12 single for
 | 37 to 18 | 16.2 s | 10.3 s | 0.16, 1.60 and 8.6 s | 905 µs |
 
 The first post takes 2.2 to 3.4 s, since it expands each generated history and builds its window.
+
+## A listing on a real node
+
+A sampling profile of a node showed what `serving_cost.py` hides: the guard's replays took 21% of a listing of 4,000 generated devices, and the scoring of live accuracy 8%.
+None of these changes alters a bit of a forecast, on generated loads, households or buildings.
+
+| Change | Gain by itself |
+|---|---|
+| Each stage runs with NumPy buffers of 1,024 values | 6%; 256 values gain the same, and 64 lose |
+| The guard replays its 24 origins in chunks as large as its batch, instead of 6 | Up to 8% (computed) |
+| A node caches its adapted networks | 0.8 ms per batch or single forecast |
+| Gathers without the check of bounds, and a masked copy for the baselines' day types | Up to 3% (computed from a line profile) |
+| The network pauses between blocks of leads, since a stage over 12 ms keeps a listing's batches small | Not measured by itself |
+
+In one process, alternating by batch, 512 households took 0.85 to 0.89 of the time at 4 leads, and 0.99 to 1.08 at 96. On real nodes, alternating listings took 0.71, 0.90 and 0.90 of the CPU time
+at 4 leads, and 0.76 to 1.11 at 96, with a median of 0.96 in seven pairs. The machine was saturated. At a load average of 48 to 68, the live cycle then took 20.2 s and 22.4 s, so it still **misses** 15 s and 12 s.

@@ -107,6 +107,37 @@ benchmarks/many_machines/prepare.sh runs/regions hosts.txt 4000 SEED 125000
 A machine needs 11 kB of files for 400 devices, and 86 kB for 4,000. Its archive has up to 20 kB of models, and a history of about 0.75 kB
 per epoch with 400 devices, or 5.5 kB with 4,000.
 
+## The open question for release 0.5.0
+
+On 32 cores, a node has 12,500 devices and is busy for four fifths of a round, and a path crosses about 5 nodes. Those runs cannot show what happens when a
+path crosses 30 machines that mostly wait. The only run of that size broke P4, which runs on 100 machines had not predicted. So one run on 1,000 machines asks:
+
+1. Do P1 to P4 hold with 400,000 devices under churn, freezes and cuts, and how long is the wait for the next version?
+2. Where does the time go there, and with ten times the devices, in one log and in regions?
+
+Only 500 machines were available. They host the 400,000 devices with 800 each, and a shorter run has 400 each.
+Four machines first run the same commands for a minute, since the trace needs the kernel's scheduler statistics.
+
+That run left one more question: is the encoding of holder routes what keeps the root's machine busy for 1 to 2 s in every second round?
+The simulator does not charge that time, and 32 nodes have too few holders to show it. So the same fleets run again with the cheaper encoding.
+
+P1 to P4 held in all ten runs on 500 machines. [The benchmarks](../docs/reference/benchmarks.md#many-machines) have the figures, and [the time breakdown](time-breakdown.md) the answer to both
+other questions. The three clusters took 262 core-hours. The runs were:
+
+```sh
+churn:100:0 faults:12:3 half:45:1 large:35:0 regions:35:0    # 800, 800, 400, 4,000 and 4,000 devices each; seeds 802, 803, 806, 804 and 805
+```
+
+| With 400 devices each | 300de381 | fac45644 |
+|---|---|---|
+| Time between versions, p50 / worst of about 26 | 1.7 / 3.0 s | 1.4 / 2.6 s, and one cluster skipped a version |
+| Next version after a freeze; after a cut | 2.1 s; 2.3 s | 2.1 s; 1.4 s |
+
+- At 300de381, three clusters saved nothing in the 7 s after the last cut ended, so `analyze` exited 1. One machine computed for 4.6 s in that collect phase. At fac45644, every cluster saved.
+- The first run with regions passed `verify`, but its archives of 20 kB lacked a model for the accuracy gate. The second used `--model-bytes 80000`. One of its nodes did not stop within 4 s and was killed.
+- With faults, the report's waits of restarted devices reach 7 to 12 rounds. They include devices that were frozen or cut off, which `verify` exempts.
+- The archives date entries up to one merge window late, so the earlier figures of this entry carry that error. The analysis now reads exact entries.
+
 ## Figures at commit 07684d0f
 
 Measured once on 1,000 one-core virtual machines, before the standby root and the marker list were built, with a round trip of at least 2 ms, 5% churn and

@@ -83,3 +83,6 @@ With all three, a node peaked at 98.7 MB at horizon 96 and at 103.0 MB at 192 wi
 
 The first four gave 95.6 and 99.4 MB after 18 rounds, but 101.0 and 106.1 MB after 1,200. The last one lowered the former to 98.8 MB; the latter was not measured again.
 No gain: `PYTHONMALLOC=malloc` (2 MB worse), one arena, and no debug ranges. Imported code still takes 19 MB, and `holidays` 2 MB.
+
+At commit 53d970c8, after 1,200 rounds at intervals of 0.1 s, horizon 192 peaked at 100.2 MB, and at 103.5 MB with holidays (one run each), so both **miss** the limit. They idle at 95.6 and 98.9 MB.
+An update, a validation and a forecast each need 2.4 to 3.2 MB of temporary arrays, so shrinking one of them gains nothing.

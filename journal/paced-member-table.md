@@ -55,5 +55,5 @@ All labels come at once if they may end a cluster's pause, and before a generati
 **Tests.** `tests/simulator/test_first_partition.py`, `test_partition_counts.py`, `test_member_table.py`, and `fault_campaign.py --defer-count`, which fills 16 labels per epoch.
 
 A device decides from the signed changes on its node whether a generation is pending. A flag in the collect request also covered survivors that lack the statement, and was removed:
-its one byte changed the radio's draws, after which `recovers_from_a_long_radio_queue` saw one more link failure and `regains_its_majority` one more early round. Neither was traced, so both tests
-may show a latent fault, or depend on their seeds.
+its one byte changed the radio's draws, after which `recovers_from_a_long_radio_queue` saw one more link failure and `regains_its_majority` one more early round. Both tests
+[depended on their seeds](bugs/seed-dependent-radio-tests.md).

@@ -468,6 +468,28 @@ within 26 s. The manual promises no time for this, but the check is unchanged, s
 | Faults that never heal, in the first epochs, on `lan` and radio | 244 | No stall of a connected majority. Two undercounts are the open issue of a restart with a changed signature |
 | The same in a running fleet, with one-way cuts, flapping links and frozen disks at the root and its standby | 195 | No stall, and no lag over 3 epochs. The longest gap was 5.2 rounds, as at 22ad8368 |
 
+## Review of the replaced checks
+
+By someone who wrote neither the checks nor their code.
+
+| Check | Planted violation | Verdict |
+|---|---|---|
+| `check_witnesses` of `meshfl verify` | A witness is absent, a learner, or in another cluster from the epoch before its version | All found. It is stricter than before, by the learners |
+| `witnesses` | A witness is in another cluster before and after an epoch that no poll saw | **Missed,** and so was every version after a blackout's gap. It now uses the last response before the version |
+| `model_restored` | A node with a replaced disk lists a version, but returns no model | **Missed** while 3 other nodes had it. `model_listed` is a new check |
+| Rounds of `benchmarks.radio_field` | Counting also the connected members that skip the version or never serve | Equal in all 31 rounds of two runs of 500 devices. The former rule gave 195 s instead of 24 s for the round that a cut's minority served late, and 25 s instead of 68 s for a failed attempt (simulated) |
+| Loss in `benchmarks.radio_testbed.simulated` | None | At a setting of 10%, it loses 10.0% of 300,000 frames, and 9.9% of those after a loss, as the testbed does |
+
+**The 503 of run 36 is the pull's budget.** Run 38 repeated that schedule at 26106f47, and failed alike. The blank node was a replica of 5 chains, and pulled
+12 older models of 2 kB in each interval of 5 s without a pause. It lacked 16 of about 280 at the probe. A phase has a third of the run's earlier rounds, so a
+blank replica of over 4 chains fails at any settling time. The check is unchanged. Run 39, with `--devices 54 --all-faults` and the same seed, passed all 24 checks
+on `dtls`, with 89,907 requests, an empty disk and a backup.
+
+**An undercount after a blank disk.** 1,600 simulated schedules had faults in the first survey, signatures that change at a restart, a slowly filling member table and a
+storm; 600 of them also had blank disks and cuts of a generation's proposer, 100 of those on radio. In one, a device answered the survey, lost its disk, and got the same
+request again. It then relied on its second signature, which no count had. A device with a replaced disk now joins again instead. A power loss before the answer's write
+can still have the same effect, if the boot is as quick and the signature changes; no schedule showed that.
+
 ## Figures at commit 07684d0f
 
 Before release 0.4.0, three fleets shared 9 two-core virtual machines, with an MTU of 60,000 and no radio delays. Under load, they

@@ -12,7 +12,7 @@ Three cases of 120 devices sat at 20 kB per interval. They run up to 2.4 rounds 
 | None before the second early round | 17.4 | An orphan would miss the operator's rollback for up to an interval |
 | **For the devices that were told of a pause** | 17.5 | Kept |
 
-The worst case still sends 27 kB per interval, or 12 kB per round. Fewer early rounds would delay each restarted device of a pilot, so a second test limits the bytes per round, and the rounds per interval. The test of the budget per interval stays, with an expected failure for the case at 20.5 kB.
+The worst case still sends 27 kB per interval, or 12 kB per round. Fewer early rounds would delay each restarted device of a pilot, so a second test limits the bytes per round, and the rounds per interval. The test of the budget per interval stays, with an expected failure for the case at 20.5 kB. Unrelated changes of the draws later took that case to 17.9 kB. Of its seeds 1 to 8, seed 7 still sends 20.2 kB, and has the expected failure now.
 
 ## Bytes per round
 
@@ -50,7 +50,7 @@ A sum that is sent into a failing link is still lost with its subtree. In one of
 
 With 20,000 devices in one log, the ratio was 7 to 13 in the intervals before a cut, up to 54 during it, and 12 to 17 afterwards. It was 9 at 60,000 devices, and 11 to 12 in the regional cases above.
 The busiest under churn are new devices, with 40 kB of first handshakes. Spreading those over two rounds (not built) would delay an enrollment's copies and an isolated neighbor by a round.
-[Seven changes](busiest-device.md) to the relays' load have been measured, so the target of 10 stays missed.
+[Seven changes](busiest-device.md) to the relays' load have been measured, and [three more](busiest-device.md#on-imperfect-links-against-a-target-of-10) on these links, so the target of 10 stays missed.
 
 ## Slow disks
 

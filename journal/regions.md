@@ -24,6 +24,7 @@ With messages (`benchmarks/radio/region_availability.py`, 12,800 devices in 32 r
 | The same with 400,000 devices in regions of 12,500, seeds 11 to 13 | Not run | 90.3% (88.8 to 91.5%) |
 | Towns without bridges | 0% | 99.1% |
 | Storm | 100% | 96.8% (93.0 to 100%) |
+| Towns without bridges; storm, with 400,000 devices in regions of 12,500, seed 11 | Not run | 97.2%; 95.4% |
 
 The simulator cuts between nodes. With 8 nodes per region, a cut can leave 4 on each side, and then neither has a majority. Regions lose in a storm, because a region that
 restarts as a whole needs three quarters of its devices, where one log confirms them from outside.

@@ -160,6 +160,17 @@ SCOPES = {
     "storm": Scope(restart_count=3, restarts_all=True, destroyed=((2,), (2,))),
     "five_in_a_storm": Scope(roster=(0, 1, 2, 3, 4), restart_count=1, destroyed=((3, 4), (4,))),
     "two_statements": Scope(prepare_count=3, restart_count=1, destroyed=((2,), (1,))),
+    "carried_ballot": Scope(
+        prepare_count=4,
+        epoch_count=2,
+        restart_count=1,
+        destroyed=((2,), None),
+        has_old_disks=False,
+        turns=(1, 0, 0, 1),
+    ),
+    "stale_generation": Scope(
+        prepare_count=4, epoch_count=2, restart_count=1, destroyed=((2,), None), turns=(0, 1, 1, 0)
+    ),
     "interleaved": Scope(is_interleaved=True),
     "interleaved_duel": Scope(prepare_count=3, is_interleaved=True),
     "interleaved_disks": Scope(restart_count=1, is_interleaved=True),
@@ -584,6 +595,8 @@ class Search:
             self.outcome_counts["recovery"] += 1
         elif machine.phase is Phase.PREPARED:
             outcome = "abandoned" if ready.tally.has_usual_quorum() else "skipped"
+            if ready.starts_generation and not self.scope.destroyed[proposer]:
+                outcome = "replaced"
             self.outcome_counts[outcome if votes.accepted else "new_record"] += 1
             first, second = machine.head.record.clusters
             clusters = first if proposer else add_version(first, ready.next_number), second

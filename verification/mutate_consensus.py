@@ -1,7 +1,7 @@
 """Run mutmut on meshfl.consensus against its fast tests, and print the mutants that survive.
 
-It works on a temporary copy. Needs `pip install mutmut`. journal/consensus-tests.md explains each
-survivor.
+It works on a temporary copy. Needs `pip install mutmut`. journal/consensus-tests.md has the
+results.
 
 python verification/mutate_consensus.py
 """
@@ -39,7 +39,7 @@ def main():
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        ignore = shutil.ignore_patterns("__pycache__", "test_search.py")
+        ignore = shutil.ignore_patterns("__pycache__", "test_*search.py")
         for path in ("src/meshfl", "tests/consensus"):
             shutil.copytree(REPOSITORY / path, Path(directory, path), ignore=ignore)
         Path(directory, "pyproject.toml").write_text(CONFIGURATION)

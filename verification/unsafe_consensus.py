@@ -149,6 +149,11 @@ def forget_generation_start():
     return patch.object(acceptor, "outlasts_epoch", lambda *_: False)
 
 
+def replace_any_generation():
+    """A proposer replaces a generation that skips its head, although it may have been decided."""
+    return patch.object(Proposer, "_may_replace_generation", lambda *_: True)
+
+
 def resolve_without_joint_majority():
     return patch.object(Tally, "_lacks_joint_majority", lambda tally: False)
 

@@ -7,6 +7,7 @@ Each region is measured by itself. Times are those of the worst region; counts a
 
 import argparse
 import json
+import lzma
 import subprocess
 import sys
 from collections import Counter, defaultdict
@@ -15,11 +16,14 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from benchmarks.many_machines import gaps
 from benchmarks.many_machines.schedule import Fault
+from benchmarks.time_breakdown import phases
 from meshfl.checker.files import read_history
+from meshfl.protocol.history import Entry
 from meshfl.protocol.records import HOLDER_COUNT
 
 
@@ -28,13 +32,20 @@ class NodeHistory(NamedTuple):
     milestones: list
     # For each fault, the node's members by cluster at its start.
     member_counts: list[Counter]
+    trace: phases.NodeTrace
 
 
 def read_archive(fault_times, path):
-    entries = list(read_history(path))
-    milestones = [entry for entry in entries if isinstance(entry.event, gaps.MILESTONE_TYPES)]
-    region_name = entries[0].event.get_region().name
-    return NodeHistory(region_name, milestones, gaps.count_members(entries, fault_times))
+    def read_side_file(suffix):
+        return lzma.decompress(path.with_suffix(suffix).read_bytes())
+
+    entries = msgspec.json.Decoder(Entry).decode_lines(read_side_file(".milestones"))
+    return NodeHistory(
+        entries[0].event.get_region().name,
+        [entry for entry in entries if isinstance(entry.event, gaps.MILESTONE_TYPES)],
+        gaps.count_members(read_history(path), fault_times),
+        phases.NodeTrace(read_side_file(".trace").decode(), entries),
+    )
 
 
 def summarize_logs(logs):
@@ -108,10 +119,16 @@ def print_gaps(archive_paths, logs):
     regions = [RegionRun(group, logs) for group in groups.values()]
     rounds = [region.timeline.measure_rounds(first_log["churn_end_time"]) for region in regions]
     print(json.dumps({"region_count": len(regions)} | merge_regions(rounds)), flush=True)
+    # With regions, the table is that of the one whose devices served last.
+    trace_groups = ([history.trace for history in group.values()] for group in groups.values())
+    traces = max(trace_groups, key=phases.get_serve_time)
+    print(phases.format_table(traces, first_log["churn_end_time"]), flush=True)
     has_recovered = True
     for index in range(len(fault_times)):
         result = merge_regions([region.measure_fault(index) for region in regions])
         print(json.dumps(result), flush=True)
+        # Each fault leaves most of the fleet connected.
+        has_recovered &= result["paused_region_count"] < len(regions)
         for name in result.keys() & {"after_start", "after_end"}:
             has_recovered &= bool(np.isfinite(result[name]["seconds"]))
     return has_recovered

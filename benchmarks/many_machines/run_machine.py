@@ -7,6 +7,8 @@ Needs only the standard library and the offline bundle.
 
 import argparse
 import json
+import lzma
+import os
 import re
 import signal
 import subprocess
@@ -19,10 +21,13 @@ from pathlib import Path
 from benchmarks.many_machines import schedule
 from benchmarks.many_machines.cuts import drop_traffic
 from benchmarks.many_machines.load import LoadGenerator, call_api
+from benchmarks.time_breakdown import traced_node
 
 # From the end of a run to the start of the next. A node that has not stopped by then is killed.
 STOP_SECONDS = 4
 MAX_LOGGED_WARNING_COUNT = 10
+# An archive dates entries up to one merge window late, so these are also kept as they were written.
+MILESTONE_PATTERN = re.compile(rb'"type":("(boot|wave|propose|save)"|"serve".*"round":1,)')
 
 
 def sleep_until(unix_time):
@@ -81,12 +86,17 @@ class NodeRun:
     def run_node(self):
         arguments = self._arguments
         load = LoadGenerator(arguments.node_index, arguments.node_count, arguments.seed)
-        command = [arguments.meshfl, "node", *self._paths, "--churn", str(schedule.CHURN_PER_HOUR)]
+        command = [sys.executable, "-P", traced_node.__file__, "node", *self._paths]
+        command += ["--churn", str(schedule.CHURN_PER_HOUR)]
         command += ["--fleet", self._input_directory / "fleet"]
+        library_directory = Path(arguments.meshfl).absolute().parent.with_name("lib")
+        variables = {"PYTHONPATH": str(library_directory)} if library_directory.is_dir() else {}
         sleep_until(self._start_time)
         self.log["start_delay_seconds"] = round(time.time() - self._start_time, 2)
         with (self._directory / "node.log").open("w") as log_file:
-            process = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+            process = subprocess.Popen(
+                command, stdout=log_file, stderr=log_file, env=os.environ | variables
+            )
         try:
             load.start()
             sleep_until(self._churn_end_time - 1)
@@ -108,6 +118,11 @@ class NodeRun:
         warnings = [line[:200] for line in lines if " INFO " not in line]
         self.log["warnings"] = warnings[-MAX_LOGGED_WARNING_COUNT:]
         (self._output_directory / f"{self._node_name}.json").write_text(json.dumps(self.log))
+        trace = lzma.compress((self._directory / traced_node.TRACE_FILE).read_bytes())
+        (self._output_directory / f"{self._node_name}.trace").write_bytes(trace)
+        with (self._directory / "history.jsonl").open("rb") as history:
+            milestones = lzma.compress(b"".join(filter(MILESTONE_PATTERN.search, history)))
+        (self._output_directory / f"{self._node_name}.milestones").write_bytes(milestones)
         archive_path = self._output_directory / f"{self._node_name}.xz"
         command = [self._arguments.meshfl, "collect", *self._paths, "--output", archive_path]
         subprocess.run([*command, "--max-bytes", "0"], capture_output=True, check=True)
@@ -160,7 +175,7 @@ def main():
         run.run_node()
     for run in runs:
         # A node that never started has no history. The analysis counts it as missing.
-        with suppress(subprocess.CalledProcessError):
+        with suppress(subprocess.CalledProcessError, FileNotFoundError):
             run.collect_results()
     sys.exit(int(any(run.log["exit_code"] for run in runs)))
 

@@ -119,8 +119,8 @@ def create_simulation(arguments, fleet):
     return FleetSimulation(fleet, settings, options, node_count=node_count)
 
 
-def compute_floor(plan):
-    """Return the radius of the mesh in hops, and a lower bound on the time to a first model.
+def compute_floor(plan, traversals=TRAVERSALS):
+    """Return the radius of the mesh in hops, and a lower bound on the time of `traversals`.
 
     The bound holds for any protocol that makes these traversals and forwards whole packets. It
     omits handshakes, queues, loss, disks, computation and validation.
@@ -134,7 +134,7 @@ def compute_floor(plan):
     seconds = sum(
         np.quantile(hops, share)
         * (profile.hop_seconds + (radio.header_bytes + payload_bytes) * byte_seconds)
-        for share, payload_bytes in TRAVERSALS.values()
+        for share, payload_bytes in traversals.values()
     )
     return int(hops.max()), seconds
 

@@ -87,14 +87,13 @@ class TrafficCounter:
         for path in Path(self._directory.name).iterdir():
             path.unlink()
 
-    def format_report(self, interval_count=1):
-        """Return the bytes per interval by cause: the mean, and those of the 3 busiest devices."""
+    def format_report(self):
+        """Return the bytes by cause: the mean, and those of the 3 busiest devices."""
         sizes, totals = self._read_counts()
         groups = {"mean": list(totals)}
         groups |= {f"device {index}": [index] for index, _ in totals.most_common(3)}
         return "\n".join(
-            f"  {name}: {format_causes(sizes, totals, indexes, interval_count)}"
-            for name, indexes in groups.items()
+            f"  {name}: {format_causes(sizes, totals, indexes)}" for name, indexes in groups.items()
         )
 
     def _read_counts(self):
@@ -109,12 +108,12 @@ class TrafficCounter:
         return sizes, totals
 
 
-def format_causes(sizes, totals, indexes, interval_count):
+def format_causes(sizes, totals, indexes):
     causes = Counter()
     for index in indexes:
         causes.update(sizes[index])
     causes["handshakes and retries"] = sum(map(totals.get, indexes)) - causes.total()
     return ", ".join(
-        f"{cause} {size / max(1, len(indexes)) / interval_count:,.0f}"
+        f"{cause} {size / max(1, len(indexes)):,.0f}"
         for cause, size in causes.most_common(LISTED_CAUSE_COUNT)
     )

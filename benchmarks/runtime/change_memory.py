@@ -17,7 +17,7 @@ from random import Random
 import psutil
 
 from meshfl import api
-from meshfl.admin.life_cycle import issue_change
+from meshfl.admin.change_signing import issue_change
 from meshfl.admin.publishing import publish_changes
 from meshfl.admin.registry import open_operator_state
 from meshfl.node.assembly import MAINTENANCE_INTERVAL_SECONDS

@@ -14,7 +14,6 @@ fleet, and took their answer for the one that epoch 1 had counted.
 | Trust a survey only until the first models | Not built. Every device that misses epoch 1 would count twice: up to 12% on `feeders` |
 | **The first partition names its survey's wave** | It reuses a field of release 0.4. A device keeps its last 8 answers, since a later proposer may recover an earlier record |
 
-**Still open.** A device that restarts before the first models presumes an unchanged signature. The count now rises to the members that answer, so it is too low only while some are silent; see `tests/simulator/test_unlabeled_restarts.py`.
-Storing the surveyed signature with the promise would end that presumption, and the double count of a device that is down at epoch 1.
+A restarted device has since [stored its answers](../counts-without-labels.md).
 
 **Test.** `tests/simulator/test_stale_surveys.py`.

@@ -2,14 +2,10 @@
 
 import pytest
 
-from meshfl.admin.life_cycle import (
-    NewDevice,
-    change_link,
-    enroll_devices,
-    replace_device,
-    revoke_devices,
-)
+from meshfl.admin.enrollment import NewDevice, enroll_devices, replace_device
+from meshfl.admin.link_changes import change_link
 from meshfl.admin.registry import open_operator_state, read_registry
+from meshfl.admin.revocation import revoke_devices
 from meshfl.errors import InputError
 from tests.support.commands import run_command
 

@@ -7,8 +7,9 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from msgspec import json
 
-from meshfl.admin.life_cycle import renew_certificates, revoke_devices
 from meshfl.admin.registry import open_operator_state
+from meshfl.admin.renewal import renew_certificates
+from meshfl.admin.revocation import revoke_devices
 from meshfl.client.node import NodeError
 from meshfl.client.schema import Reading
 from meshfl.errors import InputError

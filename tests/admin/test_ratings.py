@@ -10,7 +10,8 @@ from msgspec import msgpack
 
 from meshfl import api
 from meshfl.admin.device_files import open_new_devices, open_ratings
-from meshfl.admin.life_cycle import enroll_devices, rate_devices, replace_device
+from meshfl.admin.enrollment import enroll_devices, replace_device
+from meshfl.admin.ratings import rate_devices
 from meshfl.admin.registry import open_operator_state
 from meshfl.errors import InputError
 from meshfl.node.config import RATINGS_FILE, read_node_list, read_provisioning
@@ -87,6 +88,8 @@ def test_changed_ratings_reach_a_running_node_and_its_replacement(state_director
         ("device_id,rating_kva\na,1\n", "rating_kw"),
         ("device_id,rating_kw\na,1\n\nb,0\n", "line 4: the rating_kw '0' is no positive number"),
         ("device_id,rating_kw\na,-4\n", "line 2: .* no positive number"),
+        ("device_id,rating_kw\nb,\na,#REF!\n", "line 3: .*'#REF!' .* leave the cell empty"),
+        ("device_id,rating_kw\na,NaN\n", "line 2: .*'NaN' .* leave the cell empty"),
         ("device_id,rating_kw\na,400 kVA\n", "line 2: .* without a unit"),
         ("device_id;rating_kw\na;630\nb;1.600\n", "line 3: the rating_kw '1.600' is ambiguous"),
     ],

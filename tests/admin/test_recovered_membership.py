@@ -14,6 +14,7 @@ from meshfl.membership.membership import Membership
 from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch
+from meshfl.protocol.settings import FleetSettings
 from tests.clustering.point_clouds import draw_groups, summarize_fleet
 
 
@@ -59,7 +60,9 @@ def test_a_provisional_member_of_a_frozen_cluster_still_follows_its_signature(is
     )
     policy, table = Policy(freeze_exceptions=(default_id,)), bytes([0, 1] * 100)
     previous = build_epoch(5, range(200), partition, entries, policy=policy, member_table=table)
-    operator, generation = Mock(**{"registry.generations": []}), Mock(fleet_id="a", first_epoch=9)
+    node = Mock(**{"config.settings": FleetSettings(fleet_id="a")})
+    operator = Mock(**{"registry.generations": [], "registry.nodes": [node]})
+    generation = Mock(fleet_id="a", first_epoch=9)
     voters = {"node-0": list(range(int(is_lost), 200))}
     epoch, _, clusters = build_first_epoch(operator, generation, previous, policy, [], voters)
     membership = Membership(0, None, epoch)

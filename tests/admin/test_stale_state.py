@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
-from meshfl.admin.life_cycle import NewDevice, enroll_devices, revoke_devices
+from meshfl.admin.enrollment import NewDevice, enroll_devices
 from meshfl.admin.registry import open_operator_state, read_registry
+from meshfl.admin.revocation import revoke_devices
 from meshfl.errors import InputError
 from meshfl.node.config import read_config
 from meshfl.node.credentials import Credentials

@@ -12,7 +12,15 @@ from meshfl.archive.node_archive import NodeArchive
 from meshfl.archive.wire.messages import ArchivedVersion
 from meshfl.archive.wire.round_coverage import encode_coverage
 from meshfl.host.group_commit import GroupCommit
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash, open_model
+from meshfl.protocol.durable import DurableState
+from meshfl.protocol.records import (
+    Chain,
+    ClusterEntry,
+    Version,
+    build_epoch,
+    compute_hash,
+    open_model,
+)
 from meshfl.simulator.store import MemoryStore
 
 
@@ -105,6 +113,21 @@ def test_each_version_of_an_earlier_release_gets_holders_and_enters_the_index(in
     assert holders == [("a", "b", "c"), ("x", "y", "z"), ("own",)]
     assert (archive.rounds, archive.final_rounds) == ({"c1": BitMap([1, 2, 3])}, {"c0": 7})
     assert store.read_value(stale_key) is None
+
+
+@pytest.mark.parametrize("keeps_all", [False, True])
+@pytest.mark.parametrize("chains", [(), (Chain("c1"),)], ids=["its_record", "a_later_record"])
+def test_a_version_that_an_earlier_release_left_undecided_is_saved_at_its_commit(keeps_all, chains):
+    saved, undecided = build_version(1), build_version(2, holders=("own",))
+    origin = build_version(0, cluster_id="c2")
+    archive = open_archive(store := build_unindexed_store([saved]))
+    for head in (saved, undecided):
+        entries = [ClusterEntry(v.version, 3, validation_loss=0.5) for v in (head, origin)]
+        epoch = build_epoch(head.version.version, range(3), clusters=tuple(entries), chains=chains)
+        models = frozenset(open_model(v.model) for v in (head, origin))
+        archive.add_commit(DurableState(epoch, False, models=models), keeps_all=keeps_all)
+    write_archive(store, archive)
+    assert read_rounds(open_archive(store), c1=[1, 2], c2=[0]) == [saved, undecided]
 
 
 def test_an_idle_node_writes_its_new_index():

@@ -49,6 +49,7 @@ DEFECTS = {
     "witnesses": ([5], "versions", {"witnesses": ["a", "b", "b"]}),
     "model_kept": ([123], "model", 404),
     "version_kept": ([122], "all_versions", []),
+    "model_listed": ([123], "model", 404),
     "model_restored": ([123], "model", 404),
     "fleet_versions": ([122], "fleet_versions", build_poll(19)["versions"]),
     "one_model": ([5], "versions", {"model_hash": "other"}),
@@ -121,6 +122,7 @@ def test_failed_post_may_be_stored_only_without_retry_after(is_shed):
 def test_replaced_disk_excuses_a_missing_model_until_the_node_is_ready(ready_status, expected):
     record = build_record()
     record[122, "ready"].status, record[123, "model"].status = ready_status, 404
+    record[122, "all_versions"].response = record[122, "all_versions"].response[1:]
     events = sorted([*EVENTS, FaultEvent(50, "backup", ("node-0",)), FaultEvent(121, "faults")])
     assert check_record(record.values(), events).violations.keys() == expected
 
@@ -132,3 +134,14 @@ def test_a_witness_must_be_a_member_in_the_epoch_before_its_version(move_epoch, 
         if operation == "devices" and exchange.response[0]["epoch"] >= move_epoch:
             exchange.response[0]["cluster_id"] = "c2"
     assert ("witnesses" in check_record(record.values(), EVENTS).violations) == is_violation
+
+
+@pytest.mark.parametrize(("move_epoch", "is_violation"), [(18, True), (20, False)])
+def test_a_witness_is_judged_although_no_poll_saw_the_epoch_before(move_epoch, is_violation):
+    record = build_record()
+    del record[19, "devices"]
+    for (_, operation), exchange in record.items():
+        if operation == "devices" and exchange.response[0]["epoch"] >= move_epoch:
+            exchange.response[0]["cluster_id"] = "c2"
+    violations = check_record(record.values(), EVENTS).violations["witnesses"]
+    assert any(version == 20 for _, version, _ in violations) == is_violation

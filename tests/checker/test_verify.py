@@ -5,10 +5,12 @@ import sys
 
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from meshfl.checker.verify import verify_entries, verify_histories
 from meshfl.errors import InputError
 from meshfl.protocol import history as events
+from meshfl.protocol.index_sets import encode_indexes
 from tests.checker.scripted_history import (
     DEVICES,
     build_boot,
@@ -70,6 +72,25 @@ def test_votes_of_another_ballot_do_not_count():
 def test_named_witness_must_have_stored_the_model():
     entries = build_history() + build_epoch(4, [0, 1, 3])
     assert get_rules(verify_entries(entries, assume_complete=True)) == {"too_few_witnesses"}
+
+
+@pytest.mark.parametrize(("last_epoch", "is_violation"), [(2, True), (3, False)])
+@pytest.mark.parametrize("later_role", ["absent", "learner", "other_member"])
+def test_witness_must_be_a_voting_member_in_the_epoch_before(later_role, last_epoch, is_violation):
+    entries = build_history(last_epoch)
+    for number in range(last_epoch + 1, 5):
+        for entry in build_epoch(number):
+            event = entry.event
+            if isinstance(event, events.Propose) and later_role == "learner":
+                head = replace(event.heads[0], learners=encode_indexes(BitMap([2])))
+                event = replace(event, heads=(head,))
+            elif isinstance(event, events.Commit) and entry.devices == [2]:
+                if later_role == "absent":
+                    continue
+                event = replace(event, cluster_id="c1" if later_role == "learner" else "c2")
+            entries.append(replace(entry, event=event))
+    rules = get_rules(verify_entries(entries, assume_complete=True))
+    assert ("too_few_witnesses" in rules) == is_violation
 
 
 @pytest.mark.parametrize(("empty_count", "expected"), [(2, set()), (3, {"no_quorum"})])

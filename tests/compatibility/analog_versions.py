@@ -2,7 +2,8 @@
 
     python -m tests.compatibility.analog_versions
 
-Run this after any change of the network's files or inputs. Never delete the files of a release.
+Run this after a change of the network or the basis. It refuses to overwrite a version, so after a
+change of only the inputs or the calibration, delete the version first, unless a release has it.
 """
 
 from pathlib import Path

@@ -7,17 +7,26 @@ from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.consensus.events import ProposeRecord, Resumption, StartPrepare, VotesReceived
 from meshfl.consensus.forks import is_conflicting
-from meshfl.consensus.generations import supersedes_epoch
+from meshfl.consensus.generations import rank_generation_ballot, supersedes_epoch
 from meshfl.consensus.next_record import find_next_record_error
 from meshfl.consensus.promises import merge_votes
 from meshfl.consensus.proposer import Proposer
-from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
+from meshfl.consensus.quorum import (
+    VoterStatus,
+    count_votes,
+    encode_unnamed_vote,
+    encode_vote,
+    mark_generation_acceptor,
+    merge_vote_sets,
+    remove_generation_acceptors,
+)
 from meshfl.consensus.replica import ReplicaCore
 from meshfl.protocol.bundles import build_bundle, open_bundle
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import NO_BALLOT, ClusterEntry, Version, build_epoch
 
 FIRST_EPOCH = 10**12
+NO_STATEMENT = Resumption(0, FrozenBitMap())
 
 
 @pytest.mark.parametrize(
@@ -44,6 +53,15 @@ def test_survivors_need_half_of_the_roster_and_three_quarters_of_themselves(
 def test_revoked_voters_are_no_survivors():
     votes = merge_vote_sets([encode_vote(index, VoterStatus.UNCONFIRMED) for index in range(3, 10)])
     assert not count_votes(votes, BitMap(range(10)), survivors=BitMap(range(7))).has_quorum()
+
+
+def test_removed_acceptors_of_a_generation_count_at_no_status():
+    parts = [encode_vote(*pair) for pair in enumerate(VoterStatus)]
+    parts += [encode_unnamed_vote(4 + status, status, 1, 100) for status in list(VoterStatus)[:2]]
+    marked = [mark_generation_acceptor(part, index) for index, part in enumerate(parts)]
+    votes = merge_vote_sets([*marked, encode_vote(6, VoterStatus.CONFIRMED)])
+    assert list(count_votes(votes, BitMap(range(100))).present) == list(range(7))
+    assert list(count_votes(remove_generation_acceptors(votes), BitMap(range(100))).present) == [6]
 
 
 def extend_chain(parent, nonce, number=None, cluster_id="c1", table=b"\0\0\0", **options):
@@ -122,7 +140,7 @@ class Voters:
         [entry], roster = head.record.clusters, head.roster
         version = entry.head.build_next_version(ready.next_number, b"model")
         if ready.starts_generation:
-            version, roster = Version(f"g{nonce}"), roster - resumption.revoked
+            version, roster = Version(f"g{nonce}"), roster - (resumption or NO_STATEMENT).revoked
         record = ProposeRecord(
             roster, b"", (ClusterEntry(version, len(roster), answered_count=len(roster)),)
         )
@@ -174,27 +192,93 @@ def test_further_revocations_under_one_statement_lower_no_served_version():
     assert len({version for version in voters.served_versions[0] if version > FIRST_EPOCH}) == 2
 
 
-@pytest.mark.parametrize(
-    "keeps_statement",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="The acceptor cannot tell its record from a decided one"
-            ),
-        ),
-    ],
-)
-def test_an_undecided_generation_resets_no_later_training(keeps_statement):
-    """A proposer stops after its own vote, and returns after three epochs of another one."""
-    voters, proposer, others = Voters(7, knows_promise=True), Proposer(), range(1, 6)
-    resumption = Resumption(FIRST_EPOCH, FrozenBitMap([6]))
-    request = voters.prepare_record(Proposer(), voters.first, 900, range(6), resumption)
+def test_a_hidden_generation_with_more_voters_lowers_no_served_version():
+    """Devices 5 to 7 are revoked later but run, with a proposer that lacks their revocation."""
+    voters, uninformed, informed = Voters(9, knows_promise=True), Proposer(), Proposer()
+    earlier = Resumption(FIRST_EPOCH, FrozenBitMap([8]))
+    hidden = voters.decide_epoch(uninformed, voters.first, 100, (0, 5, 6, 7, 8), earlier)
+    voters.boot_first_disk(0, marker=150)
+    later = Resumption(FIRST_EPOCH, FrozenBitMap([5, 6, 7, 8]))
+    request = voters.prepare_record(informed, voters.first, 200, range(5), later)
+    generation = voters.run_phase(informed, request, *range(5)).decided
+    voters.commit_epoch(generation, 0, 1, 2)
+    voters.decide_epoch(informed, generation, 210, (0, 1, 2))
+
+    # Devices 3 and 4 have accepted the later generation, and missed its commit.
+    voters.boot_first_disk(0, marker=300)
+    voters.commit_epoch(hidden, 0, 3, 4)
+    epoch = voters.decide_epoch(uninformed, hidden, 310, (3, 4, 5, 6, 7, 0), earlier)
+    assert voters.served_versions[0] == sorted(voters.served_versions[0])
+    assert epoch.hash == generation.hash
+
+
+def resume_without_holder(resumption):
+    """Device 0 accepts a generation and stops. It returns after three epochs of the others."""
+    voters, proposer = Voters(7, knows_promise=True), Proposer()
+    statement = Resumption(FIRST_EPOCH, FrozenBitMap([6]))
+    request = voters.prepare_record(Proposer(), voters.first, 900, range(6), statement)
     voters.collect_votes(request, 0)
-    head, resumption = voters.first, resumption if keeps_statement else None
+    head = voters.first
     for nonce in (200, 210, 220):
-        head = voters.decide_epoch(proposer, head, nonce, others, resumption)
+        head = voters.decide_epoch(proposer, head, nonce, range(1, 6), resumption)
     voters.commit_epoch(head, 0)
-    epoch = voters.decide_epoch(proposer, head, 230, range(6), resumption)
-    assert epoch.record.parent_hash == head.hash
+    return voters, proposer, head
+
+
+@pytest.mark.parametrize(
+    ("resumption", "later_resumption"),
+    [
+        (Resumption(FIRST_EPOCH, FrozenBitMap([6])),) * 2,
+        (None, None),
+        (None, Resumption(FIRST_EPOCH, FrozenBitMap([6]))),
+    ],
+    ids=["statement", "no_statement", "late_statement"],
+)
+def test_an_undecided_generation_resets_no_later_training(resumption, later_resumption):
+    voters, proposer, head = resume_without_holder(resumption)
+    for nonce in (230, 240):
+        epoch = voters.decide_epoch(proposer, head, nonce, range(6), later_resumption)
+        assert epoch.record.parent_hash == head.hash
+        assert epoch.starts_generation == (resumption is None and nonce == 230)
+        head = epoch
+    assert voters.replicas[0].accepted is None
+
+
+def test_a_generation_is_recovered_if_the_quorum_needs_its_holder():
+    """The three absent voters may have decided it with device 0, one of them on an old disk."""
+    voters, proposer, head = resume_without_holder(None)
+    epoch = voters.decide_epoch(proposer, head, 230, range(4))
+    assert epoch.starts_generation and epoch.record.parent_hash == voters.first.hash
+
+
+def test_a_ballot_carries_no_second_generation_after_a_skipped_epoch():
+    """Both records would be valid successors of that epoch, with equal ranks in phase 1."""
+    voters, proposer = Voters(), Proposer()
+    resumption = Resumption(FIRST_EPOCH, FrozenBitMap([4]))
+    request = voters.prepare_record(proposer, voters.first, 900, range(4), resumption)
+    generation = open_bundle(request.bundle, voters.first)
+    skipped = build_epoch(2, range(5), b"", voters.first.record.clusters, voters.first, 2)
+    for head, is_carried in ((generation, True), (skipped, False)):
+        ready = proposer.step(StartPrepare(head, NO_BALLOT, 910, resumption=resumption))
+        assert (ready.request.ballot == request.ballot) == is_carried
+
+
+@pytest.mark.parametrize("has_statement", [True, False])
+@pytest.mark.parametrize("is_abandoned", [True, False])
+def test_only_a_statement_replaces_a_generation_and_only_an_abandoned_one(
+    has_statement, is_abandoned
+):
+    voters, proposer = Voters(knows_promise=True), Proposer()
+    resumption = Resumption(FIRST_EPOCH, FrozenBitMap([4]))
+    request = voters.prepare_record(proposer, voters.first, 900, range(4), resumption)
+    abandonment = voters.run_phase(proposer, request, 0).abandoned
+    if is_abandoned:
+        voters.replicas[0].abandon_record(abandonment)
+    resumption = resumption if has_statement else None
+    epoch = voters.decide_epoch(Proposer(), voters.first, 910, range(4), resumption)
+    is_recovered = epoch.hash == open_bundle(request.bundle, voters.first).hash
+    assert epoch.starts_generation and is_recovered != (has_statement and is_abandoned)
+
+
+def test_the_ranks_of_generations_keep_the_order_of_their_ballots():
+    assert (9, 9) < rank_generation_ballot((1, 9)) < rank_generation_ballot((2, 1))

@@ -78,6 +78,7 @@ def test_seeded_bug_lowers_a_served_version(seed_bug, scope):
         (unsafe_consensus.recover_versions_with_survivors, "hidden_rival", (1, 1, 0), "a second"),
         (unsafe_consensus.replace_abandoned_generation, "skipped_record", (0, 1, 1), "a second"),
         (unsafe_consensus.forget_generation_start, "intact_survivors", (1, 0, 1), "continues"),
+        (unsafe_consensus.replace_any_generation, "intact_survivors", (1, 0, 1), "continues"),
     ],
 )
 def test_seeded_bug_breaks_the_start_of_a_generation(seed_bug, scope, turns, expected_text):

@@ -96,6 +96,18 @@ def test_status_omits_a_cluster_without_members(tmp_path, start_up, capsys):
     assert f"\n{cluster.cluster_id} " in output and "\nempty " not in output
 
 
+def test_status_counts_a_duplicate_that_the_health_lacks(tmp_path, start_up):
+    start_up().wait_for_output("round 2 served")
+    client = connect_fleet(tmp_path / "state")
+    wait_until(lambda: client.get_fleet().health)
+    fleet, summaries = client.get_fleet(), dict(client.get_summaries())
+    assert build_status(summaries, fleet).regions[0].health.fork_count == 0
+    node, summary = next(iter(summaries.items()))
+    group = replace(summary.groups[0], reason="duplicate: this node runs twice")
+    summaries[node] = replace(summary, groups=[group])
+    assert build_status(summaries, fleet).regions[0].health.fork_count == 1
+
+
 def test_rounds_end_after_the_replacement_of_half_the_nodes(tmp_path, start_up, start_command):
     up, state = start_up("--nodes", 4, "--rounds", 40), tmp_path / "state"
     up.wait_for_output("round 2/40 served")

@@ -65,8 +65,9 @@ def test_a_daily_999_among_small_loads_is_a_code():
     assert np.nanmax(values) < 3
 
 
-def test_a_constant_load_with_a_brief_standby_is_no_code():
-    values = np.full((1, 100), 9999, np.float32)
+@pytest.mark.parametrize("load_kw", [5000, 9999])
+def test_a_constant_load_with_a_brief_standby_is_no_code(load_kw):
+    values = np.full((1, 100), load_kw, np.float32)
     values[0, 40:60] = 3
     remove_error_codes(values, 96)
     assert np.isfinite(values).all()

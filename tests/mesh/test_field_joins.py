@@ -134,16 +134,25 @@ def test_a_joiner_whose_collect_answers_are_all_lost_serves_within_3_rounds(
     assert verify_entries(simulation.entries, assume_complete=True).passed
 
 
-def test_a_cluster_that_regains_its_majority_does_not_wait_for_the_interval(monkeypatch):
+# A cut during the last census is noticed at once. The new root then runs a round, another after it
+# has searched for a head's model, and one more after the interval.
+@pytest.mark.parametrize(
+    ("seed", "idle_seconds", "max_round"), [(0, 60, 4), (8, 60, 4), (0, 0, 6), (8, 0, 6)]
+)
+def test_a_cluster_that_regains_its_majority_does_not_wait_for_the_interval(
+    monkeypatch, seed, idle_seconds, max_round
+):
     fleet = LightFleet(90, 5, group_count=2, round_interval_seconds=900)
-    plan = plan_light_fleet(fleet, SimulationOptions(profile=LINK_PROFILES["wisun-150"]))
+    plan = plan_light_fleet(fleet, SimulationOptions(seed, LINK_PROFILES["wisun-150"]))
     with Simulation(plan) as simulation:
         statuses = run_to_round(simulation, 3)
         *_, (cluster_id, _) = Counter(s.serving.cluster_id for s in statuses.values()).most_common()
         isolated = {i for i, status in statuses.items() if status.serving.cluster_id == cluster_id}
+        simulation.run_for(idle_seconds)
         drop_packets(monkeypatch, lambda link: len(link & isolated) == 1)
-        simulation.run_for(1100)
-        assert list_served_rounds(simulation) == {3, 4}
+        simulation.run_for(1100 - idle_seconds)
+        paused_round, newest_round = sorted(list_served_rounds(simulation))
+        assert paused_round == 3 and newest_round <= max_round
         monkeypatch.undo()
         wait_until_served(simulation, 4, 400)
 

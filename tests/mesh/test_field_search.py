@@ -1,9 +1,10 @@
 """The search for absent devices on field links."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 from pyroaring import BitMap
 
@@ -64,6 +65,7 @@ def test_a_majority_that_only_an_unused_link_connects_trains_during_a_cut(monkey
 def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_seconds, pass_seconds):
     """A pass takes half of the round interval, but at least 10 s."""
     contact_neighbor, contact_counts = NeighborContact._contact_neighbor, Counter()
+    contact_times = defaultdict(list)
     # Idle links are silent, so a part's time begins with its first lost packet. Its root notices
     # the cut with the next round, or is elected after a repair. Two passes follow the first delay.
     initial_seconds = round_seconds + FIELD_REPAIR_SECONDS + MIN_BATCH_DELAY_SECONDS
@@ -72,6 +74,7 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
     def count_contact(contact, neighbor):
         link = contact._port.index, neighbor
         contact_counts[link] += 1
+        contact_times[link].append(contact._port.get_time())
         loss_time = loss_times.get(PARTS[link[0]], math.inf)
         initial_counts[link] += simulation.time <= loss_time + initial_seconds
         contact_neighbor(contact, neighbor)
@@ -97,13 +100,17 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
             for link, count in (contact_counts - initial_counts).items():
                 lead_seconds = last_loss_time - loss_times[PARTS[link[0]]]
                 assert count <= math.ceil(lead_seconds / pass_seconds)
-            contact_counts.clear()
-            simulation.run_for(480)
+            contact_times.clear()
+            # In exactly 480 s, contacts at both bounds could fall outside.
+            simulation.run_for(481)
             monkeypatch.undo()
             specs = [s for host in simulation.get_hosts().values() for s in host.specs.values()]
             links = [(spec.index, neighbor) for spec in specs for neighbor in spec.neighbors]
             cut_links = [(a, b) for a, b in links if PARTS[a] != PARTS[b]]
-            assert contact_counts == dict.fromkeys(cut_links, 480 // pass_seconds)
+            assert contact_times.keys() == set(cut_links)
+            for times in contact_times.values():
+                assert len(times) >= 480 // pass_seconds
+                assert np.diff(times) == pytest.approx(pass_seconds, abs=0.01)
             max_count = initial_seconds // pass_seconds
             assert all(2 <= initial_counts[link] <= max_count for link in cut_links)
 

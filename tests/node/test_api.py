@@ -1,3 +1,4 @@
+import asyncio
 import hashlib
 import json
 import math
@@ -7,6 +8,7 @@ import socket
 from contextlib import closing, suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -17,7 +19,12 @@ from meshfl.client.openapi import OPERATIONS
 from meshfl.client.schema import DeviceReading, Reading, ReadingReceipt
 from meshfl.errors import InputError
 from meshfl.node.addresses import parse_address
+from meshfl.node.assembly import STOPPED_STATUS
 from meshfl.node.config import read_config, write_config
+from meshfl.node.http.views import find_model
+from meshfl.protocol.records import Version, open_model
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.simulator.store import MemoryStore
 from tests.support.process_fleet import ProcessFleet
 from tests.support.running_fleet import get_metric, post_next_reading
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -46,6 +53,19 @@ def send_bytes(fleet, request, *, is_complete=True):
         if not is_complete:
             connection.shutdown(socket.SHUT_WR)
         return connection.recv(1 << 16)
+
+
+def test_a_served_model_is_found_before_it_is_stored():
+    model = open_model(b"served")
+    serving = Version("c1", 1, 1, model.hash)
+    node = Mock(store=MemoryStore(), driver=AsyncMock())
+    node.host.specs = {index: DeviceSpec(index, f"d{index}", (), index) for index in range(2)}
+    node.list_statuses.return_value = [
+        STOPPED_STATUS,
+        replace(STOPPED_STATUS, serving=serving, served_model=model.data),
+    ]
+    assert asyncio.run(find_model(node, model.hash)) == model.data
+    assert asyncio.run(find_model(node, open_model(b"other").hash)) is None
 
 
 def test_models_and_versions_are_consistent(fleet):

@@ -28,7 +28,13 @@ from meshfl.node.credentials import Credentials
 from meshfl.node.enrollments import build_body, build_enrollment_range, sign_body
 from meshfl.node.transport.secure_channel import SecureChannel, build_context
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.weather.signatures import sign_announcement, verify_announcement
+from meshfl.weather.signatures import (
+    sign_announcement,
+    sign_issue,
+    verify_announcement,
+    verify_issue,
+)
+from meshfl.weather.wire.messages import Issue
 
 OLD = create_authority("fleet")
 NEW = OLD.create_successor()
@@ -142,6 +148,16 @@ def test_the_old_key_signs_no_later_weather(tmp_path):
     verify_announcement(sign_announcement(101, NEW.sign_payload), verify_signature)
     with pytest.raises(ProtocolError, match="retired"):
         verify_announcement(sign_announcement(101, OLD.sign_payload), verify_signature)
+
+
+def test_the_old_key_signs_no_later_issue_under_an_earlier_publication(tmp_path):
+    """Such an issue would make its zone ignore or expire the operator's."""
+    verify_signature = create_credentials(tmp_path, NEW, RETIRED_HISTORY).verify_relayed_weather
+    last, later = (Issue("zone", seconds, 0, (b"", b"", b"")) for seconds in (3700, 3701))
+    verify_issue(sign_issue(last, 100, OLD.sign_payload), verify_signature)
+    verify_issue(sign_issue(later, 101, NEW.sign_payload), verify_signature)
+    with pytest.raises(ProtocolError, match="retired"):
+        verify_issue(sign_issue(later, 100, OLD.sign_payload), verify_signature)
 
 
 def test_only_an_endorsement_of_the_newest_authority_adds_a_successor():

@@ -6,7 +6,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from meshfl.admin.life_cycle import replace_device
+from meshfl.admin.enrollment import replace_device
 from meshfl.admin.registry import open_operator_state
 from meshfl.node.config import read_config
 from tests.node.test_field_transport import Endpoint, get_device

@@ -9,7 +9,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from meshfl.admin.life_cycle import NewDevice, enroll_devices, replace_device
+from meshfl.admin.enrollment import NewDevice, enroll_devices, replace_device
 from meshfl.admin.registry import issue_certificate, open_operator_state
 from meshfl.node.addresses import allocate_ports, parse_address
 from meshfl.node.authorities import AuthorityHistory, Successor

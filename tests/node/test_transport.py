@@ -10,7 +10,7 @@ import uvloop
 from msgspec import msgpack, to_builtins
 from msgspec.structs import replace
 
-from meshfl.admin.life_cycle import replace_device
+from meshfl.admin.enrollment import replace_device
 from meshfl.admin.registry import open_operator_state
 from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.change_log import ChangeLog

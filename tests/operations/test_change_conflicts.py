@@ -6,7 +6,7 @@ import pytest
 from msgspec import json
 
 from meshfl import api
-from meshfl.admin.life_cycle import NewDevice, enroll_devices
+from meshfl.admin.enrollment import NewDevice, enroll_devices
 from meshfl.admin.publishing import ChangeConflictError
 from meshfl.admin.regional_changes import open_regional_changes
 from meshfl.admin.registry import read_registry

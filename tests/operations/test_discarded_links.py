@@ -2,8 +2,9 @@
 
 import pytest
 
-from meshfl.admin.life_cycle import change_link, revoke_devices
+from meshfl.admin.link_changes import change_link
 from meshfl.admin.registry import open_operator_state
+from meshfl.admin.revocation import revoke_devices
 from meshfl.node.options import ExitCode
 from tests.admin.test_mesh_changes import list_links
 from tests.operations.test_change_conflicts import copy_state, run_device_command

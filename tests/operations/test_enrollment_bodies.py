@@ -5,8 +5,8 @@ import shutil
 import pytest
 
 from meshfl.admin import gateways
+from meshfl.admin.enrollment import NewDevice, enroll_devices
 from meshfl.admin.enrollment_bodies import MissingEnrollmentError
-from meshfl.admin.life_cycle import NewDevice, enroll_devices
 from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.node.options import ExitCode
 from meshfl.node.storage.change_store import read_stored_enrollments

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 from msgspec import json, msgpack
 
-from meshfl.admin.life_cycle import NewDevice, enroll_devices, issue_change
+from meshfl.admin.change_signing import issue_change
+from meshfl.admin.enrollment import NewDevice, enroll_devices
 from meshfl.admin.registry import issue_certificate, open_operator_state
 from meshfl.admin.resolution import issue_resolution
 from meshfl.client.certificates import CertificateDelivery, deliver_certificate

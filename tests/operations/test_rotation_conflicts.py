@@ -1,5 +1,6 @@
 """`meshfl ca rotate` with a second copy of the state directory, and with revoked nodes."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from threading import Barrier
 
@@ -10,6 +11,7 @@ from meshfl.errors import InputError, MeshflError
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.authority_files import read_history
 from tests.operations.test_change_conflicts import copy_state, run_device_command
+from tests.operations.test_refused_links import wait_for_reason
 from tests.operations.test_renewal import wait_for_absence
 from tests.operations.test_rotation import (
     copy_operator,
@@ -89,20 +91,56 @@ def test_the_reservation_of_a_lost_copy_needs_only_copy(fleet):
     assert count_successors(fleet) == [2] * 5
 
 
+def test_only_copy_in_a_second_copy_is_refused_once_a_gateway_follows_the_first(fleet):
+    state, urls = copy_state(fleet), [fleet.get_entry(0).api_url]
+    other_state = copy_operator(state, "other")
+    for directory in (state, other_state):
+        rotation.create_successor(directory, urls)
+    rotation.introduce_successor(state, urls)
+    wait_until(lambda: count_successors(fleet) == [1] * 5)
+    with pytest.raises(InputError, match="lacks the key"):
+        run_rotate(fleet, other_state, "--only-copy")
+    assert run_rotate(fleet, state, "--resume").exit_code == 0
+    wait_for_retirement(fleet, state, range(5))
+
+
+def test_only_copy_on_both_sides_of_a_cut_forks_no_model_and_can_be_repaired(fleet):
+    state = copy_state(fleet)
+    other_state = copy_operator(state, "other")
+    names = [f"node-{node}" for node in range(4)]
+    fleet.send_command(4, BlockPeers(names, names))
+    rotation.create_successor(other_state, [fleet.get_entry(4).api_url])
+    rotation.introduce_successor(other_state, [fleet.get_entry(4).api_url])
+    wait_for_absence(fleet, 1)
+    assert "4 of 5" in run_rotate(fleet, state, "--only-copy").output
+    fleet.send_command(4, BlockPeers([], []))
+    wait_for_retirement(fleet, state, range(4))
+    fleet.wait_for_new_version(0, 1, 2, 3)
+    histories = [read_history(fleet.get_directory(node)) for node in (0, 4)]
+    assert histories[0].successors != histories[1].successors
+
+    # The repair that the manual gives for the nodes that follow the unwanted key.
+    fleet.kill_nodes(4)
+    directory = fleet.get_directory(4)
+    for name in ("authorities.json", "ca.crt", "node.crt"):
+        shutil.copy(state / "node-4" / name, directory / name)
+    shutil.rmtree(directory / "data")
+    fleet.start_node(4)
+    wait_for_retirement(fleet, state, range(5))
+    fleet.wait_for_new_version(*range(5))
+
+
 @pytest.mark.parametrize(
-    "has_holder",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="The revoked node ends the handshake before it names itself"
-            ),
-        ),
-    ],
+    ("transport", "has_holder"),
+    [("dtls", True), ("dtls", False), ("tls", False), ("stream", False)],
 )
-def test_the_health_names_a_revoked_node_that_missed_a_rotation(fleet, has_holder):
+def test_the_health_names_a_revoked_node_that_missed_a_rotation(
+    create_fleet, transport, has_holder
+):
+    fleet = create_fleet(5, 5, "uniform", transport)
+    fleet.start_all()
     state, device_id = copy_state(fleet), fleet.get_device_id(4)
+    revoked_client = fleet.get_client(4)
     fleet.kill_nodes(4)
     run_device_command(state, "revoke", device_id, *select_gateway(fleet))
     fleet.wait_for_new_version(0, 1, 2, 3)
@@ -116,6 +154,11 @@ def test_the_health_names_a_revoked_node_that_missed_a_rotation(fleet, has_holde
         wait_for_absence(fleet, 1)
     assert "is retired" in run_rotate(fleet, state).output
     wait_for_retirement(fleet, state, range(3))
-    assert not fleet.get_client(0).get_fleet().health.revoked_peers
+
+    def get_revoked_peers():
+        return getattr(fleet.get_client(0).get_fleet().health, "revoked_peers", None)
+
+    wait_until(lambda: get_revoked_peers() == [])
     fleet.start_node(4)
-    wait_until(lambda: fleet.get_client(0).get_fleet().health.revoked_peers == ["node-4"], 20)
+    wait_until(lambda: get_revoked_peers() == ["node-4"], 20)
+    wait_for_reason(fleet, revoked_client, 4, "which the operator revoked")

@@ -63,6 +63,18 @@ def test_repeated_timestamp_corrects_or_withdraws_the_load(fleet_path):
         assert get_window(buffer)[1][-2:].tolist() == expected
 
 
+@pytest.mark.parametrize("load_kw", [7, 8], ids=["repeated", "corrected"])
+def test_posting_the_newest_reading_again_does_not_read_the_log(fleet_path, monkeypatch, load_kw):
+    buffer = open_buffer(fleet_path, "a")
+    buffer.add_readings(0, [END, END + 900], [5, 7])
+    with monkeypatch.context() as patch:
+        patch.setattr(ReadingLog, "read_backward", lambda *_: pytest.fail("the log was read"))
+        buffer.add_readings(0, [END + 900], [load_kw])
+    assert get_window(buffer)[1][-2:].tolist() == [5, load_kw]
+    buffer.add_readings(0, [END + 901], [2])
+    assert get_window(buffer)[1][-2:].tolist() == [5, (load_kw + 2) / 2]
+
+
 @pytest.mark.parametrize(
     ("timestamp", "load", "message"),
     [(END + 3601, 1, "future"), (5e9, 1, "2100"), (np.nan, 1, "2100")],

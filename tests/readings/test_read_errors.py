@@ -89,12 +89,15 @@ def test_an_unchanged_file_is_read_again_only_after_a_system_error(tmp_path):
     assert source.errors.keys() == {"b"}
 
 
-@pytest.mark.parametrize(("load", "expected"), [(np.nan, [1, 2]), (7, [1, 2, 7])])
-def test_a_failed_read_of_the_log_hides_no_posted_reading(tmp_path, load, expected):
+@pytest.mark.parametrize(
+    ("offset", "load", "expected"),
+    [(1800, np.nan, [1, 2]), (900, 7, [1, 7, 3]), (1799, 7, [1, 4.5, 3])],
+)
+def test_a_failed_read_of_the_log_hides_no_posted_reading(tmp_path, offset, load, expected):
     buffer = open_buffer(write_fleet(tmp_path, {"a": format_series([1])}), "a")
     buffer.add_readings(0, [START + 900, START + 1800], [2, 3])
     with patch.object(ReadingLog, "read_backward", side_effect=StorageError):
-        buffer.add_readings(0, [START + 1800], [load])
+        buffer.add_readings(0, [START + offset], [load])
         with pytest.raises(StorageError):
             buffer.get_window(0)
     assert buffer.get_window(0).values.tolist() == expected

@@ -113,3 +113,20 @@ def test_a_change_takes_another_route_if_its_own_fails(create_towns):
     output = fleet.run_command("link", "remove", *ends, "--url", url)
     assert "region 'b': Published" in output
     assert [fleet.get_client(node).get_changes().change_count for node in range(3)] == [1, 1, 0]
+
+
+def test_a_slow_route_is_reported_and_ends_at_the_route_timeout(create_towns, monkeypatch, caplog):
+    fleet = create_towns([3, 3], 2, [((0, 0), (1, 0))])
+    fleet.start_all()
+    wait_until(fleet.get_client(0).enter_region("b").get_fleet)
+    attempt_request = NodeClient._attempt_request
+
+    def keep_route_pending(client, *arguments):
+        content = attempt_request(client, *arguments)
+        return None if client.route else content
+
+    monkeypatch.setattr(NodeClient, "_attempt_request", keep_route_pending)
+    monkeypatch.setattr("meshfl.client.fleet.SLOW_ROUTE_SECONDS", 0.1)
+    status = run_json("status", "--url", fleet.get_entry(0).api_url, "--route-timeout", 1)
+    assert [region["roster_size"] for region in status["regions"]] == [3, None]
+    assert "still searching for a route to region 'b'" in caplog.text

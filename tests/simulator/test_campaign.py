@@ -150,3 +150,8 @@ def test_unsampled_members_that_did_not_vote_complete_no_majority(monkeypatch):
 def test_unmarked_backups_of_an_earlier_roster_are_found(monkeypatch):
     monkeypatch.setattr("meshfl.simulator.disk.mark_backup", lambda store: None)
     assert "version_fork" in dict(run_seed(8).failures)
+
+
+@pytest.mark.xfail(strict=True, reason="a new device is confirmed one epoch late")
+def test_a_device_enrolled_during_a_flapping_cut_serves_within_three_rounds():
+    assert run_seed(816370).failures == []

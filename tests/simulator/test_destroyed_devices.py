@@ -214,6 +214,29 @@ def test_the_proposer_is_killed_and_returns_after_the_others_have_resumed(event_
 
 
 @ALL_PROFILES
+def test_a_generation_that_one_node_has_accepted_undoes_no_later_training(profile, monkeypatch):
+    """The others resume with the listed nodes, and no later proposer has the directive."""
+    with start_fleet(profile) as simulation:
+        run_storm(simulation)
+        for node in NODES:
+            simulation.apply_action(SnapshotDisk(node, 0))
+        declare_nodes(simulation)
+        root = int(wait_for_event(simulation, lambda e: type(e) is Propose).node.split("-")[1])
+        others = [node for node in NODES if node != root]
+        cut_off_nodes(simulation, [root])
+        monkeypatch.setattr("meshfl.device.proposer.find_first_epoch", lambda directives: 0)
+        stop_nodes(simulation, set(SURVIVING_NODES) - {root})
+        start_nodes(simulation, others, "old")
+        saves = run_rounds(simulation, 15, Save)
+        assert saves and all(entry.event.version < EPOCH_STRIDE for entry in saves)
+        cut_off_nodes(simulation, ())
+        check_generation(simulation)
+        parent_number, _ = get_newest_epoch(simulation).record.lineage.generation_gaps[0]
+        assert parent_number >= saves[-1].event.version
+    check_promises(simulation)
+
+
+@ALL_PROFILES
 @pytest.mark.parametrize("disk", ["same", "old", "empty"])
 def test_a_survivor_that_was_down_rejoins(profile, disk):
     with start_fleet(profile) as simulation:
@@ -377,3 +400,30 @@ def test_only_a_sample_trains_in_the_first_round_of_a_generation():
         assert simulation.run_until(lambda: get_newest_epoch(simulation).number > EPOCH_STRIDE, 60)
         [entry] = get_newest_epoch(simulation).record.clusters
     assert (entry.head.round, entry.member_count, entry.training_stride) == (0, 84, 4)
+
+
+@pytest.mark.xfail(strict=True, reason="devices that return to a root's tree do not wake it")
+def test_a_short_cut_of_the_root_delays_a_generation_by_under_half_an_interval():
+    """The root has lacked a quorum for so long that its census backoff is a whole interval."""
+    nodes, interval_seconds = range(30), 900
+    fleet = LightFleet(30, len(nodes), 1, mean_degree=16, round_interval_seconds=interval_seconds)
+    with start_simulation(fleet, "wisun-150", seed=5) as simulation:
+
+        def find_root_node():
+            return next(n for n, host in simulation.get_hosts().items() if host.get_proposers())
+
+        simulation.run_for(100)
+        root = find_root_node()
+        survivors = sorted(nodes, key=lambda node: abs(node - root))[:18]
+        for node in nodes:
+            simulation.apply_action(StopNode(node, "power_loss"))
+        simulation.run_for(5)
+        start_nodes(simulation, survivors)
+        simulation.run_for(3000)
+        root = find_root_node()
+        declare_nodes(simulation, [node for node in nodes if node not in survivors], gateway=root)
+        simulation.run_for(1)
+        cut_off_nodes(simulation, [root, *[node for node in survivors if node != root][:2]])
+        simulation.run_for(25)
+        cut_off_nodes(simulation, [])
+        assert collect_entries(simulation, interval_seconds / 2)

@@ -1,5 +1,6 @@
 """Small cases of benchmarks.radio_field, with the real models."""
 
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -40,12 +41,13 @@ def test_a_finite_survey_avoids_most_poor_links_and_leaves_their_qualities(tmp_p
     assert poor_shares[0] > 0.2 and poor_shares[1] < 0.02
 
 
+# Seeds 1 to 8 of the first case send 12 to 20.2 kB.
 OVER_BUDGET = pytest.mark.xfail(strict=True, reason="docs/reference/known-issues.md")
 
 
 @pytest.mark.parametrize(
     "case",
-    [pytest.param(case, marks=OVER_BUDGET if case.mesh == "regional" else ()) for case in CASES],
+    [*CASES, pytest.param(replace(CASES[0], seed=7), marks=OVER_BUDGET, id="regional-seed-7")],
     ids=lambda case: case.mesh,
 )
 def test_a_device_sends_at_most_20_kilobytes_per_interval(case):

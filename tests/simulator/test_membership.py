@@ -154,7 +154,12 @@ def test_the_minority_check_finds_counts_that_follow_silence(monkeypatch):
         simulation.run_for(3)
         set_running(simulation, members, False)
         simulation.run_for(12)
-    assert check.violations.keys() == {"fleet_minority", "cluster_minority", "deleted_cluster"}
+    assert check.violations.keys() == {
+        "fleet_minority",
+        "cluster_minority",
+        "deleted_cluster",
+        "undercount",
+    }
 
 
 def seed_counts_that_follow_silence(monkeypatch):
@@ -180,7 +185,7 @@ def test_the_minority_check_follows_absent_members_through_a_rename(monkeypatch)
         assert not check.violations
         seed_counts_that_follow_silence(monkeypatch)
         simulation.run_for(4)
-    assert check.violations.keys() == {"cluster_minority"}
+    assert check.violations.keys() == {"cluster_minority", "undercount"}
 
 
 def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monkeypatch):
@@ -200,7 +205,7 @@ def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monke
         seed_counts_that_follow_silence(monkeypatch)
         set_running(simulation, members[: len(members) // 2 + 1], False)
         simulation.run_for(8)
-    assert check.violations.keys() == {"cluster_minority"}
+    assert check.violations.keys() == {"cluster_minority", "undercount"}
 
 
 def test_an_unlabeled_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(
@@ -252,4 +257,4 @@ def test_the_minority_check_counts_devices_that_chose_a_cluster_and_never_commit
         assert not check.violations
         seed_counts_that_follow_silence(monkeypatch)
         simulation.run_for(4)
-    assert check.violations.keys() == {"cluster_minority"}
+    assert check.violations.keys() == {"cluster_minority", "undercount"}

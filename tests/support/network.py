@@ -5,8 +5,8 @@ import time
 
 import uvloop
 
-from meshfl.admin.life_cycle import renew_certificates
 from meshfl.admin.registry import open_operator_state
+from meshfl.admin.renewal import renew_certificates
 
 
 def mock_resolution(monkeypatch, hosts):

@@ -20,6 +20,18 @@ def get_reading_key(post):
     return post.subject, time_us, float(np.float32(reading["load_kw"]))
 
 
+def may_be_witness(clusters_by_epoch, cluster_id, version):
+    """A witness stores a version as a member of the epoch before it, and may move with it.
+
+    Polls miss epochs, and a blackout skips numbers. So a device that was seen in either epoch is
+    refuted if it was never in the cluster from its last response before the version on.
+    """
+    last_epoch = max((epoch for epoch in clusters_by_epoch if epoch < version), default=None)
+    if last_epoch is None or clusters_by_epoch.keys().isdisjoint((version - 1, version)):
+        return True
+    return cluster_id in (seen for epoch, seen in clusters_by_epoch.items() if epoch >= last_epoch)
+
+
 class DurabilityChecker:
     def __init__(self, results, fault_events, safety):
         self._check = results.check
@@ -97,6 +109,10 @@ class DurabilityChecker:
                 is_kept = (node, model_hash) in self._fetched_models
                 if not is_replaced or version > self._rejoin_epochs.get(node, math.inf):
                     self._check("model_kept", is_kept, node, cluster_id, version)
+            for node, names in self._final_versions.items():
+                if (cluster_id, version) in names:
+                    is_kept = (node, model_hash) in self._fetched_models
+                    self._check("model_listed", is_kept, node, cluster_id, version)
             # After a disk replacement, only a replica gets a model back, and not every witness.
             if self._ready_nodes == all_nodes:
                 copy_count = sum((node, model_hash) in self._fetched_models for node in all_nodes)
@@ -116,15 +132,8 @@ class DurabilityChecker:
                 )
 
     def _check_witnesses(self, cluster_id, version, witnesses):
-        """A witness stores a version as a member of the epoch before it, and may move with it.
-
-        It is refuted if it was seen in that epoch, and never in the cluster since.
-        """
-        member_count = sum(
-            version - 1 not in clusters
-            or any(epoch >= version - 1 and seen == cluster_id for epoch, seen in clusters.items())
-            for clusters in (self._safety.memberships[witness] for witness in witnesses)
-        )
+        memberships = (self._safety.memberships[witness] for witness in witnesses)
+        member_count = sum(may_be_witness(seen, cluster_id, version) for seen in memberships)
         self._check("witnesses", member_count >= 3, cluster_id, version, sorted(witnesses))
 
     def _check_forecast(self, exchange, reading):

@@ -7,6 +7,7 @@ PROMISES = {
     "witnesses": "P1 a saved version has witnesses: 3 members, in 3 failure domains",
     "model_kept": "P1 each witness with a surviving disk returns the saved model",
     "version_kept": "P1 a node with a surviving disk still lists each saved version",
+    "model_listed": "P1 a node returns the model of each version that it lists, whatever its disk",
     "model_restored": "P1 with all nodes ready, 3 of them return each model, whatever their disks",
     "fleet_versions": "P1 any node lists a cluster's recent saved versions",
     "one_model": "P2 one model for a cluster and version, one version for a round",

@@ -1,6 +1,7 @@
 """Reads a saved output of `meshfl device list --absent`, as text or with --json."""
 
 import codecs
+import io
 import re
 from pathlib import Path
 from typing import NamedTuple
@@ -11,9 +12,10 @@ from meshfl.client.inspection import ABSENCE_LIST_TITLE
 from meshfl.client.schema import AbsentDevice
 from meshfl.errors import InputError
 
+_DURATION_PATTERN = r"(?:\d+ days?, )?\d+:\d\d:\d\d"
 _LINE_PATTERN = re.compile(
     r"""(?P<name>index (?P<index>\d{1,9})|.+?)(?: \(region (?P<region>'[^']*'|"[^"]*")\))?"""
-    r": absent for (?:at least|between) [^()]*"
+    rf": absent for (?:at least|between {_DURATION_PATTERN} and) {_DURATION_PATTERN}"
 )
 
 
@@ -32,10 +34,11 @@ def read_absence_list(path: Path) -> list[tuple[str, ListedDevice]] | None:
     # PowerShell redirects output as UTF-16.
     is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     text = data.decode("utf-16" if is_utf16 else "utf-8-sig", "replace")
-    lines = [(n, line.strip()) for n, line in enumerate(text.split("\n"), 1) if line.strip()]
+    stripped_lines = map(str.strip, io.StringIO(text, newline=None))
+    lines = [(number, line) for number, line in enumerate(stripped_lines, 1) if line]
     if re.match(r"\s*\[\s*[]{]", text):
         devices = [(str(path), device) for device in _decode_json(path, text)]
-    elif lines and (_is_remark(lines[0][1]) or _LINE_PATTERN.fullmatch(lines[0][1])):
+    elif ABSENCE_LIST_TITLE in text or ": absent for " in text:
         located = ((f"{path}, line {n}", line) for n, line in lines if not _is_remark(line))
         devices = [(location, _parse_line(location, line)) for location, line in located]
     else:

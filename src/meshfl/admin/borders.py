@@ -7,7 +7,8 @@ from typing import NamedTuple
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from meshfl.admin.life_cycle import FleetIndex, issue_change
+from meshfl.admin.change_signing import issue_change
+from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.regional_changes import RegionalChanges
 from meshfl.admin.registry import NodeRecord, OperatorState, Registry
 from meshfl.client.regions import describe_regions

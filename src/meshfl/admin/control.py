@@ -186,7 +186,7 @@ def start_fleet(
 
     Of several regions, it starts those that have such devices and have not started yet.
     """
-    from meshfl.admin.life_cycle import FleetIndex
+    from meshfl.admin.fleet_index import FleetIndex
     from meshfl.admin.regional_changes import RegionalChanges
 
     region_ids = RegionalChanges(Path(state_directory), ()).group_saved_devices(installed_ids)
@@ -295,7 +295,7 @@ def _issue_directive(
 
     `names` are the regions to use by default. A region whose directive is None stays as it is.
     """
-    from meshfl.admin.life_cycle import issue_change
+    from meshfl.admin.change_signing import issue_change
     from meshfl.admin.regional_changes import create_region_loop, open_regional_changes
     from meshfl.node.changes import PolicyChange
 

@@ -19,9 +19,10 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from meshfl.admin.absence_files import ListedDevice
+from meshfl.admin.change_signing import issue_change
 from meshfl.admin.control import POLL_SECONDS
 from meshfl.admin.device_files import open_listed_devices
-from meshfl.admin.life_cycle import FleetIndex, issue_change
+from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.publishing import FleetChange
 from meshfl.admin.recovery import choose_first_epoch
 from meshfl.admin.regional_changes import RegionalChanges, open_regional_changes

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from meshfl.admin.absence_files import ListedDevice, read_absence_list
-from meshfl.admin.life_cycle import NewDevice
+from meshfl.admin.enrollment import NewDevice
 from meshfl.errors import FieldError, InputError
 from meshfl.readings.fleet_weather import normalize_zone
 from meshfl.readings.identifiers import map_spellings, normalize_identifier
@@ -70,9 +70,11 @@ def open_new_devices(
     path: Path, existing_ids: Iterable[str | None], revoked_ids: Container[str]
 ) -> Iterator[list[NewDevice]]:
     """Like open_device_ids. A device may have several rows, each with further neighbors."""
+    from meshfl.readings.device_columns import read_ratings
+
     rows = _read_rows(path, ["device_id", "neighbors"], _OPTIONAL_COLUMNS)
     rows = _resolve_identifiers(rows, existing_ids, revoked_ids)
-    ratings_kw = _map_ratings(path, rows)
+    ratings_kw = _map_ratings(rows, read_ratings(path))
     devices: dict[str, NewDevice] = {}
     for location, device_id, neighbors, node, address, region, zone in rows:
         zone = normalize_zone(zone, location)
@@ -98,13 +100,14 @@ def open_new_devices(
 
 @contextmanager
 def open_ratings(path: Path) -> Iterator[dict[str, float | None]]:
-    """Like open_device_ids. An empty cell of `rating_kw` gives None."""
+    """Like open_device_ids. Only an empty cell of `rating_kw` gives None."""
+    from meshfl.readings.device_columns import read_ratings
     from meshfl.readings.tables import open_named_columns
 
     open_named_columns(path, "device_id", "rating_kw")
     rows = _read_rows(path, ["device_id"], [])
     with _locate_field_errors(rows):
-        yield _map_ratings(path, rows)
+        yield _map_ratings(rows, read_ratings(path, accepts_missing_marks=False))
 
 
 def resolve_new_device(
@@ -146,13 +149,11 @@ def _read_rows(path: Path, required_names: list[str], optional_names: list[str])
     ]
 
 
-def _map_ratings(path: Path, rows: list[_Row]) -> dict[str, float | None]:
+def _map_ratings(rows: list[_Row], column_kw: list[float | None] | None) -> dict[str, float | None]:
     """One of a device's rows suffices to give its rating."""
-    from meshfl.readings.device_columns import read_ratings
-
     ratings_kw: dict[str, float | None] = {}
     device_rows = (row for row in rows if row.device_id)
-    for row, rating_kw in zip(device_rows, read_ratings(path) or (), strict=False):
+    for row, rating_kw in zip(device_rows, column_kw or (), strict=False):
         ratings_kw[row.device_id] = ratings_kw.get(row.device_id) or rating_kw
         if rating_kw not in (None, ratings_kw[row.device_id]):
             raise InputError(f"{row.location}: the rows of {row.device_id!r} differ in rating_kw")

@@ -1,5 +1,6 @@
 """Finds the nodes of a running fleet, and the credentials for their HTTP API."""
 
+import math
 import os
 from collections.abc import Sequence
 from functools import partial
@@ -28,12 +29,14 @@ def connect_fleet(
     ca_file: Path | str | None = None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     region: str | None = None,
+    route_timeout_seconds: float = math.inf,
 ) -> FleetClient:
     """Return a client of `urls`, or else of all nodes of `state_directory`. Sends no request.
 
     `token` and `ca_file` default to those in `state_directory`, which also supplies the write
     tokens of its nodes and, if its operator directory is readable, all device identifiers. With
-    `region`, the client's results cover only that region.
+    `region`, the client's results cover only that region. `route_timeout_seconds` limits each
+    request that a gateway passes on through the mesh.
     """
     entries, load_names = [], None
     if state_directory is not None:
@@ -49,7 +52,11 @@ def connect_fleet(
     if not urls and not entries:
         raise InputError("no node given; pass --state DIR or --url URL")
     create_client = partial(
-        NodeClient, token=token, ca_file=ca_file, timeout_seconds=timeout_seconds
+        NodeClient,
+        token=token,
+        ca_file=ca_file,
+        timeout_seconds=timeout_seconds,
+        route_timeout_seconds=route_timeout_seconds,
     )
     if region is not None and entries and not any(entry.region == region for entry in entries):
         raise InputError(f"the fleet has no region {region!r}; `meshfl status` lists them")

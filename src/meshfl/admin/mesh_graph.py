@@ -10,6 +10,8 @@ from numpy.typing import NDArray
 
 from meshfl.admin.placement import Integers
 from meshfl.admin.registry import Registry
+from meshfl.client.status import format_names
+from meshfl.errors import InputError
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.readings.components import label_components
 
@@ -79,3 +81,16 @@ def list_links(specs: Sequence[DeviceSpec]) -> Integers:
     owners = np.repeat([spec.index for spec in specs], [len(spec.neighbors) for spec in specs])
     links: Integers = np.column_stack([neighbors, owners.astype(np.int32)])[neighbors < owners]
     return links
+
+
+def check_connectivity(
+    registry: Registry, before: MeshGraph, after: MeshGraph, removed_devices: list[int]
+) -> None:
+    is_removed = np.isin(np.arange(len(registry.device_ids)), removed_devices)
+    components = before.label_components(), after.label_components(is_removed)
+    if indexes := np.flatnonzero(find_separated_devices(*components, is_removed)).tolist():
+        names = format_names([repr(registry.device_ids[index]) for index in indexes])
+        raise InputError(
+            f"this would leave {names} without a route to the rest of the mesh, so nothing was "
+            "changed; add a route with `meshfl link add`, or pass --force to ignore this warning"
+        )

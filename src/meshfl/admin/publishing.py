@@ -22,10 +22,10 @@ from meshfl.admin.generations import (
     read_generations,
     write_fleet_id,
 )
-from meshfl.admin.life_cycle import repeat_branch_revocations, revoke_missing_devices
 from meshfl.admin.registry import Generation, OperatorState, open_operator_state
 from meshfl.admin.replay import add_current_revocations, adopt_changes, discard_changes
 from meshfl.admin.resolution import issue_resolution, restore_routes
+from meshfl.admin.revocation import repeat_branch_revocations, revoke_missing_devices
 from meshfl.admin.settings import write_changed_settings
 from meshfl.client.enrollments import post_bodies
 from meshfl.client.node import NodeError

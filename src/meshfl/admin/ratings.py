@@ -8,7 +8,9 @@ from pathlib import Path
 
 from msgspec import json
 
-from meshfl.admin.registry import NodeRecord
+from meshfl.admin.fleet_index import FleetIndex
+from meshfl.admin.registry import NodeRecord, OperatorState
+from meshfl.errors import FieldError
 from meshfl.node.config import RATINGS_FILE
 from meshfl.storage.files import write_files
 
@@ -37,3 +39,19 @@ def get_ratings_path(record: NodeRecord) -> Path:
 
 def write_ratings(records: Iterable[NodeRecord]) -> None:
     write_files((get_ratings_path(record), json.encode(record.ratings_kw)) for record in records)
+
+
+def rate_devices(state: OperatorState, ratings_kw: Ratings) -> list[Path]:
+    """Set or remove the ratings of enrolled devices. Return the files that have changed."""
+    fleet, hosts = FleetIndex(state.registry), {}
+    resolved: dict[str, float | None] = {}
+    for name, rating_kw in ratings_kw.items():
+        index = fleet.find_device(name)
+        device_id = state.registry.device_ids[index] or name
+        if resolved.setdefault(device_id, rating_kw) != rating_kw:
+            raise FieldError(f"the rows of {device_id!r} differ in rating_kw", "device_id", name)
+        hosts[device_id] = fleet.hosts[index]
+    records = assign_ratings(resolved, hosts)
+    write_ratings(records)
+    state.save_registry()
+    return list(map(get_ratings_path, records))

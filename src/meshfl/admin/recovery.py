@@ -39,7 +39,6 @@ from meshfl.admin.generations import (
     write_fleet_id,
     write_generations,
 )
-from meshfl.admin.life_cycle import list_nodes_with_revoked_keys, revoke_missing_devices
 from meshfl.admin.recovered_models import format_cluster_prefix, list_taken_rollbacks, select_source
 from meshfl.admin.recovered_policy import list_rollback_versions, recover_policy
 from meshfl.admin.registry import (
@@ -49,6 +48,7 @@ from meshfl.admin.registry import (
     SourceEpoch,
     open_operator_state,
 )
+from meshfl.admin.revocation import list_nodes_with_revoked_keys, revoke_missing_devices
 from meshfl.admin.survivors import (
     Survivor,
     adopt_surviving_changes,
@@ -56,6 +56,7 @@ from meshfl.admin.survivors import (
     find_saved_model,
     limit_models,
     list_devices,
+    list_reported_members,
     read_survivors,
 )
 from meshfl.archive.replica_plan import ChainInputs, plan_chains
@@ -71,6 +72,7 @@ from meshfl.protocol.records import (
     compute_hash,
 )
 from meshfl.protocol.regions import format_fleet_id
+from meshfl.rounds.version_plan import add_training_strides
 
 # More epoch numbers than a generation can use: 31 years at 1,000 epochs a second, or a million
 # fleet-wide restarts, each of which skips up to a million numbers.
@@ -296,7 +298,10 @@ def build_first_epoch(
 ) -> tuple[Epoch, list[bytes], list[RecoveredCluster]]:
     """Keep the assignment rule, and begin each cluster's new chain at its newest model."""
     roster = BitMap(index for devices in voters.values() for index in devices)
-    planned = plan_generation(previous, roster, policy, format_cluster_prefix(generation))
+    prefix, reported = format_cluster_prefix(generation), list_reported_members(survivors, previous)
+    planned = plan_generation(previous, roster, policy, prefix, reported)
+    settings = policy.override_settings(operator.registry.nodes[0].config.settings)
+    planned = add_training_strides(planned, previous, (), settings.training_sample_size)
     generations = operator.registry.generations
     directives = operator.registry.build_change_log().directives
     entries, models, clusters = [], [], []

@@ -1,4 +1,4 @@
-"""Routes the changes of meshfl.admin.life_cycle to the regions of their devices.
+"""Routes enrollments, replacements, revocations and link changes to the regions of their devices.
 
 A device's region is fixed, and logs never merge: a link between two regions is a border link. The
 exception is an island that is too small to save a version, which joins the region it is linked to.
@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshfl.admin import life_cycle
+from meshfl.admin import enrollment, link_changes, revocation
 from meshfl.admin.borders import (
     BorderEnd,
     announce_replacement,
@@ -20,7 +20,8 @@ from meshfl.admin.borders import (
     check_region_routes,
     list_border_links,
 )
-from meshfl.admin.life_cycle import FleetIndex, NewDevice
+from meshfl.admin.enrollment import NewDevice
+from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.mesh_graph import build_mesh_graph
 from meshfl.admin.regional_changes import RegionalChanges
 from meshfl.admin.registry import OperatorState
@@ -64,7 +65,7 @@ def enroll_devices(
         if len(names) > 1:
             message = f"the file names {describe_regions(names[:2])}, but the fleet has only one"
             raise FieldError(f"{message}; {_NEW_REGION_ADVICE}", "region", names[1])
-        return life_cycle.enroll_devices(changes.open_region(""), devices, api_port)
+        return enrollment.enroll_devices(changes.open_region(""), devices, api_port)
     regions = _choose_regions(changes, devices)
     new_devices: dict[str, list[NewDevice]] = defaultdict(list)
     pairs = []
@@ -79,7 +80,7 @@ def enroll_devices(
     for name, state in changes.open_regions(new_devices).items():
         group = new_devices[name]
         uses_port = not has_new_node or any(device.node_name is None for device in group)
-        region_entries = life_cycle.enroll_devices(state, group, api_port if uses_port else None)
+        region_entries = enrollment.enroll_devices(state, group, api_port if uses_port else None)
         entries.update(zip((device.device_id for device in group), region_entries, strict=True))
     change_border_links(changes, pairs, is_added=True)
     return [entries[device.device_id] for device in devices]
@@ -94,7 +95,7 @@ def replace_device(
     api_port: int | None = None,
 ) -> NodeEntry | None:
     state = changes.open_device_region(device_id)
-    entry = life_cycle.replace_device(
+    entry = enrollment.replace_device(
         state, device_id, whole_node=whole_node, address=address, api_port=api_port
     )
     if entry is not None:
@@ -110,7 +111,7 @@ def revoke_devices(
     states = changes.open_regions(groups)
     for name, state in states.items():
         revoked[name] = set(map(FleetIndex(state.registry).find_device, groups[name]))
-        entries = life_cycle.revoke_devices(state, groups[name], force=force)
+        entries = revocation.revoke_devices(state, groups[name], force=force)
         results[name] = len(revoked[name]), entries
     for name, state in states.items():
         adjacent_regions = announce_revocations(changes, state, revoked[name])
@@ -128,7 +129,7 @@ def change_link(
         for state, device_id in zip(states, device_ids, strict=True)
     )
     if first.region == second.region:
-        life_cycle.change_link(states[0], device_ids, is_added=is_added, force=force)
+        link_changes.change_link(states[0], device_ids, is_added=is_added, force=force)
         return LinkOutcome((first.region, second.region), {})
     for own, other in ((0, 1), (1, 0)) if is_added else ():
         if island := _find_small_island(states[own], device_ids[own]):
@@ -234,5 +235,5 @@ def _move_island(
             devices.append(device._replace(address=entry.mesh_address))
         else:
             devices.append(device._replace(node_name=anchor_node))
-    life_cycle.revoke_devices(source, list(device_ids.values()), force=True)
-    return dict(zip(device_ids.values(), life_cycle.enroll_devices(target, devices), strict=True))
+    revocation.revoke_devices(source, list(device_ids.values()), force=True)
+    return dict(zip(device_ids.values(), enrollment.enroll_devices(target, devices), strict=True))

@@ -2,7 +2,8 @@
 
 from msgspec import msgpack
 
-from meshfl.admin.life_cycle import change_link, issue_change
+from meshfl.admin.change_signing import issue_change
+from meshfl.admin.link_changes import change_link
 from meshfl.admin.mesh_graph import build_mesh_graph
 from meshfl.admin.registry import OperatorState
 from meshfl.node.changes import (

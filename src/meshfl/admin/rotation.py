@@ -20,8 +20,8 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS, Authority, encode_private_key
+from meshfl.admin.change_signing import issue_change
 from meshfl.admin.control import reserve_rotation
-from meshfl.admin.life_cycle import issue_change, list_nodes_with_revoked_keys, renew_certificates
 from meshfl.admin.publishing import ChangeConflictError, FleetChange
 from meshfl.admin.regional_changes import RegionalChanges, open_regional_changes
 from meshfl.admin.registry import (
@@ -32,7 +32,9 @@ from meshfl.admin.registry import (
     read_authorities,
     select_authority,
 )
+from meshfl.admin.renewal import renew_certificates
 from meshfl.admin.renewal_delivery import queue_certificates
+from meshfl.admin.revocation import list_nodes_with_revoked_keys
 from meshfl.admin.weather import query_gateways
 from meshfl.client.regions import describe_regions
 from meshfl.errors import InputError, MeshflError

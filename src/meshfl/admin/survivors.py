@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from msgspec import json, msgpack
+from pyroaring import BitMap
 
 from meshfl.admin.registry import OperatorState, Registry
 from meshfl.admin.replay import add_current_revocations, adopt_changes
@@ -26,6 +27,7 @@ from meshfl.node.storage.change_store import (
     read_stored_enrollments,
 )
 from meshfl.node.storage.export import open_snapshot
+from meshfl.protocol.member_table import UNLABELED
 from meshfl.protocol.records import NO_EPOCH, Epoch
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.store import Store
@@ -60,6 +62,8 @@ class Survivor:
     rivals: dict[Epoch, int]
     # The version numbers of its undecided candidates.
     candidate_versions: list[int]
+    # By partition hash and cluster identifier, the devices whose stored state names both.
+    members: dict[tuple[bytes, str], BitMap]
     # Higher versions are on a superseded or undecided chain.
     max_version: float = math.inf
 
@@ -137,17 +141,17 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
         if is_explicit:
             raise InputError(f"{path} is too damaged to name its node; omit this --data-dir")
         return None
-    epoch, models, rivals, numbers = NO_EPOCH, {}, {}, []
+    epoch, models, rivals, numbers, members = NO_EPOCH, {}, {}, [], {}
     if (path / STATE_FILE).is_file():
         with open_snapshot(path) as store:
             # A damaged store can still supply models.
             with suppress(StorageError):
                 epoch = layout.read_newest_epoch(store)
-                rivals = read_rivals(store)
+                rivals, members = read_rivals(store), read_members(store)
             models = read_newest_models(store, epoch)
             numbers = sorted({c.version.version for c in layout.list_candidates(store)})
     node = next(iter(identities.values())).node
-    return Survivor(node, path, is_explicit, identities, epoch, models, rivals, numbers)
+    return Survivor(node, path, is_explicit, identities, epoch, models, rivals, numbers, members)
 
 
 def read_rivals(store: Store) -> dict[Epoch, int]:
@@ -157,6 +161,25 @@ def read_rivals(store: Store) -> dict[Epoch, int]:
             number = state.head.record.lineage.find_common_number(state.rival.record.lineage)
             rivals[state.rival] = min(number, rivals.get(state.rival, number))
     return rivals
+
+
+def read_members(store: Store) -> dict[tuple[bytes, str], BitMap]:
+    members: dict[tuple[bytes, str], BitMap] = {}
+    for index, state in layout.read_states(store)[0].items():
+        if state.cluster_id is not None:
+            key = state.head.record.partition_hash, state.cluster_id
+            members.setdefault(key, BitMap()).add(index)
+    return members
+
+
+def list_reported_members(survivors: Sequence[Survivor], epoch: Epoch) -> dict[int, BitMap]:
+    """Return, by cluster index, the unlabeled devices of `epoch` whose disk names the cluster."""
+    unlabeled = BitMap(index for index in epoch.roster if epoch.get_label(index) in UNLABELED)
+    keys = ((epoch.record.partition_hash, entry.head.cluster_id) for entry in epoch.record.clusters)
+    return {
+        index: BitMap().union(*(s.members.get(key, BitMap()) for s in survivors)) & unlabeled
+        for index, key in enumerate(keys)
+    }
 
 
 def limit_models(survivor: Survivor, max_version: int | None) -> Survivor:

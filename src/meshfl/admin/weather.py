@@ -19,6 +19,7 @@ from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import read_node_list
 from meshfl.weather.issues import RETENTION_SECONDS, select_retained_issues
 from meshfl.weather.signatures import (
+    MAX_CLOCK_ERROR_SECONDS,
     SignPayload,
     encode_gateway_grant,
     sign_announcement,
@@ -27,8 +28,6 @@ from meshfl.weather.signatures import (
 from meshfl.weather.wire.messages import Issue
 
 PARALLEL_REQUEST_COUNT = 16
-# An issue from the future would make its zone ignore all others until then.
-MAX_CLOCK_ERROR_SECONDS = 3600
 
 
 @dataclass(frozen=True)

@@ -81,7 +81,10 @@ class HolderRoutes:
         known = previous if tree.parent == self._informed_parent else _NO_HOLDERS
         self._informed_parent = tree.parent
         if holders != known and tree.parent != NO_DEVICE:
-            self._port.send(tree.parent, HolderRoute(encode_indexes(holders)))
+            # The shorter encoding takes 0.3 ms for 500 holders, at each hop of each repair.
+            is_compact = self._port.has_field_links
+            encoded = encode_indexes(holders) if is_compact else holders.serialize()
+            self._port.send(tree.parent, HolderRoute(encoded))
 
     def list_expected_holders(self) -> BitMap:
         expected = BitMap(self._holders)

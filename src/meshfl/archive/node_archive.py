@@ -31,7 +31,7 @@ class NodeArchive:
     def __init__(self, store: Store, location: int, device_id: str) -> None:
         """`device_id` is a device of the node at `location`."""
         self._store = store
-        self._location = location
+        self._location, self._device_id = location, device_id
         # Every batch repeats these until one succeeds. The index already counts them.
         self._unwritten_rows: dict[bytes, bytes | None] = {}
         self._rows_in_flight: dict[bytes, bytes | None] = {}
@@ -77,6 +77,7 @@ class NodeArchive:
         """Decide candidates by `state.head`, and save the heads that the node must keep.
 
         With `keeps_all`, the node also keeps those for which it is neither holder nor replica.
+        Every node keeps a head without holders: an upgrade may have preceded its commit.
         """
         epoch = state.head
         replicated_ids = epoch.replicated_ids.get(self._location, ())
@@ -88,11 +89,12 @@ class NodeArchive:
                     self._save_head(epoch, version, self._get_candidate_model(candidate))
             if outcome is not Outcome.UNDECIDED:
                 self._delete_candidate(version)
-        if not (keeps_all or replicated_ids):
+        if not (keeps_all or replicated_ids or epoch.heads_without_holders):
             return
         models = {model.hash: model.data for model in state.models}
         for head in (entry.head for entry in epoch.record.clusters):
-            if head.model_hash in models and (keeps_all or head.cluster_id in replicated_ids):
+            is_kept = keeps_all or head.cluster_id in replicated_ids
+            if head.model_hash in models and (is_kept or head in epoch.heads_without_holders):
                 self._save_head(epoch, head, models[head.model_hash])
 
     def add_versions(self, versions: Iterable[ArchivedVersion]) -> None:
@@ -156,12 +158,13 @@ class NodeArchive:
         self._rows_in_flight = {}
 
     def _save_head(self, epoch: Epoch, head: Version, model: bytes) -> None:
-        """A head that release 0.4 or an earlier one committed has no recorded holders."""
-        chain = epoch.chains.get(head.cluster_id)
-        if chain is not None and chain.holders:
+        """Like the index of an earlier release's store, it names this node if no record does."""
+        if head.round:
+            chain = epoch.chains.get(head.cluster_id)
+            holders = chain.holders if chain and chain.holders else (self._device_id,)
             index = epoch.cluster_indexes.get(head.cluster_id)
             loss = None if index is None else epoch.record.clusters[index].validation_loss
-            self.add_versions([ArchivedVersion(head, chain.holders, loss, model)])
+            self.add_versions([ArchivedVersion(head, holders, loss, model)])
 
     def _delete_candidate(self, version: Version) -> None:
         del self._candidates[version]

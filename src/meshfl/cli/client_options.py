@@ -1,5 +1,6 @@
 """Options and output shared by the commands that query a running fleet."""
 
+import math
 import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -45,6 +46,15 @@ class ClientOptions:
         float,
         typer.Option("--timeout", metavar="SECONDS", min=0.01, max=3600, help="Timeout per node."),
     ] = DEFAULT_TIMEOUT_SECONDS
+    route_timeout_seconds: Annotated[
+        float | None,
+        typer.Option(
+            "--route-timeout",
+            metavar="SECONDS",
+            min=0.01,
+            help="Timeout per route through the mesh. Default: the gateway's, which suits radio.",
+        ),
+    ] = None
 
     def create_client(self, region: str | None = None) -> FleetClient:
         return connect_fleet(
@@ -54,6 +64,7 @@ class ClientOptions:
             ca_file=self.ca_file,
             timeout_seconds=self.timeout_seconds,
             region=region,
+            route_timeout_seconds=self.route_timeout_seconds or math.inf,
         )
 
 

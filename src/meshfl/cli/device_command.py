@@ -81,7 +81,7 @@ def run_enroll(
 ) -> None:
     """Add devices in one signed change. Their neighbors need no new configuration."""
     from meshfl.admin.device_files import open_new_devices, resolve_new_device
-    from meshfl.admin.life_cycle import NewDevice
+    from meshfl.admin.enrollment import NewDevice
     from meshfl.admin.mesh_graph import find_unattached_devices
     from meshfl.admin.regional_life_cycle import enroll_devices, find_reusable_identifiers
     from meshfl.admin.registry import select_regions
@@ -155,7 +155,8 @@ def run_rate(
 ) -> None:
     """Set the transformers' ratings for `meshfl overloads`. They never cross the mesh."""
     from meshfl.admin.device_files import open_ratings
-    from meshfl.admin.life_cycle import FleetIndex, rate_devices
+    from meshfl.admin.fleet_index import FleetIndex
+    from meshfl.admin.ratings import rate_devices
     from meshfl.admin.regional_changes import RegionalChanges
     from meshfl.admin.registry import load_operator_state, lock_operator_directory
 
@@ -276,9 +277,9 @@ def run_publish(
 
     Exits 1 if no node of some region responds.
     """
-    from meshfl.admin.life_cycle import describe_revoked_keys, list_nodes_with_revoked_keys
     from meshfl.admin.publishing import synchronize_changes
     from meshfl.admin.regional_changes import create_region_loop, sort_farthest_first
+    from meshfl.admin.revocation import describe_revoked_keys, list_nodes_with_revoked_keys
     from meshfl.client.status import format_names
 
     def publish_region(name: str) -> bool:

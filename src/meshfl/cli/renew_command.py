@@ -34,9 +34,10 @@ def run_renew(
     Exits 2 if some nodes have not confirmed theirs. If no node runs, it only writes the files.
     """
     from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS
-    from meshfl.admin.life_cycle import FleetIndex, renew_certificates
+    from meshfl.admin.fleet_index import FleetIndex
     from meshfl.admin.regional_changes import open_regional_changes
     from meshfl.admin.regional_life_cycle import map_node_regions
+    from meshfl.admin.renewal import renew_certificates
     from meshfl.admin.renewal_delivery import deliver_pending, queue_certificates
 
     if is_resumed and days:

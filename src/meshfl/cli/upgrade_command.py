@@ -21,7 +21,7 @@ def run_upgrade(
         typer.Option(help="Switch all nodes to this transport at their next start."),
     ] = None,
 ) -> None:
-    """Add the files that a state directory of release 0.1 lacks. Safe to repeat."""
+    """Add what the state directory of an earlier release lacks. Safe to repeat."""
     from meshfl.admin.upgrade import upgrade_state
 
     result = upgrade_state(state, transport)

@@ -1,5 +1,7 @@
 """Concurrent requests to the nodes of a fleet. A dead or paused node costs one timeout at most."""
 
+import logging
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
@@ -18,7 +20,7 @@ from meshfl.client.inspection import (
 )
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.overloads import OverloadList, merge_overloads
-from meshfl.client.regions import RegionLoop, join_fleets
+from meshfl.client.regions import RegionLoop, describe_regions, join_fleets
 from meshfl.client.routes import RouteFinder, wait_for_lookup
 from meshfl.client.schema import (
     DEFAULT_MIN_PROBABILITY,
@@ -45,6 +47,10 @@ from meshfl.inspection.wire.messages import MAX_ABSENCE_AGE_SECONDS
 MAX_CONCURRENT_REQUESTS = 512
 # Nodes that are asked in turn for the newest epoch.
 MAX_EPOCH_REQUESTS = 3
+# A gateway can wait minutes for each route to a region, so a longer search logs a warning.
+SLOW_ROUTE_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 Summaries = dict[NodeClient, NodeSummary | NodeError]
@@ -142,9 +148,25 @@ class FleetClient:
 
         def reach_region(name: str) -> tuple[NodeClient, NodeSummary] | None:
             request = partial(NodeClient.get_summary, with_devices=with_devices)
-            return next(filter(None, (f.send_request(name, request) for f in finders)), None)
+            result = next(filter(None, (f.send_request(name, request) for f in finders)), None)
+            pending_names.discard(name)
+            return result
 
-        results = RegionLoop(names).map_regions(reach_region, is_concurrent=True)
+        def warn_of_delay() -> None:
+            logger.warning(
+                "warning: still searching for a route to %s; --route-timeout limits the wait",
+                describe_regions(sorted(pending_names)),
+            )
+
+        if not (finders and (pending_names := set(names))):
+            return {}
+        timer = threading.Timer(SLOW_ROUTE_SECONDS, warn_of_delay)
+        timer.daemon = True
+        timer.start()
+        try:
+            results = RegionLoop(names).map_regions(reach_region, is_concurrent=True)
+        finally:
+            timer.cancel()
         return dict(filter(None, results.values()))
 
     def _get_own_summaries(self, with_devices: bool = False) -> Summaries:

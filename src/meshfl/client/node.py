@@ -204,6 +204,7 @@ class NodeClient:
 
     `ca_file` is the certificate that signed the node's; the default is the system's trust store.
     Readings are posted with the token in `write_token_file` if that exists, or else with `token`.
+    `route_timeout_seconds` limits the wait for another region, as the gateway itself also does.
     """
 
     def __init__(
@@ -215,12 +216,15 @@ class NodeClient:
         name: str | None = None,
         write_token_file: Path | str | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        route_timeout_seconds: float = math.inf,
     ) -> None:
+        if not route_timeout_seconds > 0:
+            raise InputError(f"route_timeout_seconds must be positive, not {route_timeout_seconds}")
         if not 0 < timeout_seconds < math.inf:
             raise InputError(f"timeout_seconds must be positive and finite, not {timeout_seconds}")
         self.url = url.rstrip("/")
         self.name = name or self.url
-        self.timeout_seconds = timeout_seconds
+        self.timeout_seconds, self.route_timeout_seconds = timeout_seconds, route_timeout_seconds
         self._parts = parse_url(self.url)
         # The regions through which the node forwards each request.
         self.route = tuple(parse_qs(self._parts.query).get(ROUTE_PARAMETER, ()))
@@ -370,9 +374,13 @@ class NodeClient:
 
     def _repeat_request(self, method: str, path: str, body: bytes | None) -> bytes:
         deadline = time.monotonic() + RETRY_TIMEOUT_FACTOR * self.timeout_seconds
+        route_deadline = time.monotonic() + self.route_timeout_seconds
         while True:
             try:
                 while (content := self._attempt_request(method, path, body)) is None:
+                    if time.monotonic() > route_deadline:
+                        cause = f"no response within {self.route_timeout_seconds:g} s"
+                        raise NodeError(self.url, cause)
                     deadline = time.monotonic() + RETRY_TIMEOUT_FACTOR * self.timeout_seconds
                 return content
             except NodeOverloadError as error:

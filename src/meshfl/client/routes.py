@@ -25,10 +25,11 @@ Lookup = TypeVar("Lookup", DeviceLookup, AbsenceLookup, BorderLookup)
 
 def wait_for_lookup(node: NodeClient, poll: Callable[[], Lookup]) -> Lookup:
     """`node` holds each request that is pending for a second."""
-    deadline = time.monotonic() + LOOKUP_TIMEOUT_SECONDS
+    timeout_seconds = min(LOOKUP_TIMEOUT_SECONDS, node.route_timeout_seconds)
+    deadline = time.monotonic() + timeout_seconds
     while (lookup := poll()).status == "pending":
         if time.monotonic() > deadline:
-            raise NodeError(node.url, f"no result within {LOOKUP_TIMEOUT_SECONDS:g} s")
+            raise NodeError(node.url, f"no result within {timeout_seconds:g} s")
     return lookup
 
 

@@ -183,6 +183,11 @@ def build_status(
                 )
             )
     groups = [group for node_groups in groups_by_node.values() for group in node_groups]
+    if fleet and fleet.health:
+        # A node knows of its duplicate before the next health wave tells the others.
+        count = sum((group.reason or "").startswith("duplicate:") for group in groups)
+        health = replace(fleet.health, fork_count=max(fleet.health.fork_count, count))
+        fleet = replace(fleet, health=health)
     activity = count_activity(fleet, groups) if fleet else {}
     state_counts = count_states(groups)
     is_outdated = fleet is not None and is_health_outdated(fleet, current)

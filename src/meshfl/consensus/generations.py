@@ -21,7 +21,13 @@ they cannot recover a record with versions. The skipped record may have been dec
   learns it. That acceptor accepts no record but the first of a generation, and reports it above
   all others. So the former generation cannot continue behind it, whatever its ballots.
 - Only another generation's first record replaces an abandoned one. An acceptor forgets its own
-  once it learns that another generation has started, which the recovery would otherwise undo.
+  once it learns that another generation has started with the same roster. With another roster, the
+  two could continue on disjoint majorities.
+
+Recovering a first record that skips the head would undo the epochs since its parent. So if the
+voters that have accepted no such record are a quorum by themselves, the proposer starts a higher
+generation from the head, as it could if a statement had arrived and the other votes had been lost.
+Otherwise the record may have been decided, and is recovered.
 """
 
 from meshfl.consensus.forks import is_conflicting
@@ -45,7 +51,8 @@ def supersedes_epoch(first: Epoch, epoch: Epoch) -> bool:
 def outlasts_epoch(accepted: Epoch, epoch: Epoch) -> bool:
     """Return whether the record `accepted` stays accepted when its acceptor learns `epoch`."""
     parent_number, gaps = accepted.record.last_gap[0], epoch.record.lineage.generation_gaps
-    return supersedes_epoch(accepted, epoch) and all(high <= parent_number for _, high in gaps)
+    is_replaced = any(high > parent_number for _, high in gaps) and epoch.roster == accepted.roster
+    return supersedes_epoch(accepted, epoch) and not is_replaced
 
 
 def find_generation_error(head: Epoch, first: Epoch) -> str | None:

@@ -74,4 +74,5 @@ class StepDown:
         elif self._was_unable or has_failed:
             self.transfer_role()
         else:
-            succession.plan_succession(platform.failure_domain, epoch.number)
+            node_size = len(platform.boot.device_indexes)
+            succession.plan_succession(platform.failure_domain, epoch.number, node_size)

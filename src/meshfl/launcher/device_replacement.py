@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-from meshfl.admin import life_cycle
+from meshfl.admin import enrollment, revocation
 from meshfl.admin.publishing import publish_changes
 from meshfl.admin.region_placement import PlacedRegion
 from meshfl.admin.registry import open_operator_state
@@ -39,7 +39,7 @@ class DeviceReplacer:
                 number = index * sum(map(len, placement.node_ranges)) + row
                 node_name = format_node_name(placement.get_nodes([site])[0])
                 # Enrolling first keeps a node with one device from being revoked with it.
-                device = life_cycle.NewDevice(format_device_id(number), neighbor_ids, node_name)
-                life_cycle.enroll_devices(state, [device])
-                life_cycle.revoke_devices(state, [retired_id], force=True)
+                device = enrollment.NewDevice(format_device_id(number), neighbor_ids, node_name)
+                enrollment.enroll_devices(state, [device])
+                revocation.revoke_devices(state, [retired_id], force=True)
             publish_changes(state)

@@ -29,7 +29,8 @@ _MIN_DISAGREEMENT = 0.2
 # The replayed origins are spread over this many days, or are the newest ones at coarse steps.
 REPLAY_COUNT, _REPLAY_DAYS = 24, 2
 # An origin needs 0.3 MB of temporary arrays, so more would raise a one-device node's peak memory.
-_CHUNK_SIZE = 6
+# Beside a batch of more rows, they raise no peak, and one chunk takes 0.6 of the time of four.
+_MIN_CHUNK_SIZE = 6
 # The cluster's loss is clearly higher if it exceeds both this ratio and these standard errors.
 _MIN_LOSS_RATIO, _MIN_STANDARD_ERRORS = 1.1, 1.5
 # Losses and their differences are clipped to this multiple of the upper quartile of the losses.
@@ -61,8 +62,9 @@ def is_cluster_worse(
     history: SeriesBatch,
     horizon: int,
     predict_model: Callable[[SeriesBatch, int], Floats],
+    batch_size: int,
 ) -> Stages[bool]:
-    """Replay both models on the one row of `history`.
+    """Replay both models on the one row of `history`, which is from a batch of `batch_size` rows.
 
     `predict_model` returns the expert's forecasts from a given number of the newest origins.
     """
@@ -72,8 +74,8 @@ def is_cluster_worse(
     origins = candidates[np.linspace(0, len(candidates) - 1, REPLAY_COUNT).astype(np.intp)]
     forecasts = predict_model(history, len(readings) - origins[0] + MODEL_ORIGIN_COUNT - 1)[0]
     leads, parts = select_compared_leads(horizon), []
-    copies = replace(history, values=np.broadcast_to(readings, (_CHUNK_SIZE, len(readings))))
-    for chunk in origins.reshape(-1, _CHUNK_SIZE):
+    for chunk in np.array_split(origins, -(-REPLAY_COUNT // max(batch_size, _MIN_CHUNK_SIZE))):
+        copies = replace(history, values=np.broadcast_to(readings, (len(chunk), len(readings))))
         columns = (chunk - origins[0])[:, None] + np.arange(MODEL_ORIGIN_COUNT)
         model_forecasts = forecasts[:, columns].swapaxes(0, 1)
         stages = stage_loads(

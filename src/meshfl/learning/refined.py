@@ -23,6 +23,7 @@ from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.linear import PROFILE_INTERVAL_ROUNDS, LinearModel, is_initial_model
 from meshfl.learning.regression import clip_rows
 from meshfl.learning.window import LoadWindow, draw_private_noise
+from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.protocol.settings import FleetSettings
 
@@ -49,7 +50,15 @@ WEIGHT_DECAY = 0.03
 HALF_STEP_CONTRIBUTOR_COUNT = 12
 # Bounds the effect of one member's rare peak on a validation, which refuses far smaller losses.
 MAX_LOSS_CHANGE = 0.2
+# A network takes 47 kB, and building it a tenth of the time of a single forecast.
+_MAX_CACHED_NETWORKS = 8
 _STEP_TENSOR = f"{ADAPTER_PREFIX}steps"
+
+
+@ROUND_CACHES.cache_results(_MAX_CACHED_NETWORKS)
+def _build_network(coordinates: bytes) -> Parameters:
+    """`coordinates` holds float32. Callers share the result, and must not write to it."""
+    return apply_adapter(np.frombuffer(coordinates, np.float32))
 
 
 class RefinedLinearModel(LinearModel):
@@ -66,7 +75,7 @@ class RefinedLinearModel(LinearModel):
         return {**super().create_parameters(), **adapter}
 
     def build_network_parameters(self, parameters: Parameters) -> Parameters:
-        return apply_adapter(parameters[self.adapter_name] * ADAPTER_UNIT)
+        return _build_network((parameters[self.adapter_name] * ADAPTER_UNIT).tobytes())
 
     def compute_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int

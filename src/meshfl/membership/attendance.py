@@ -23,9 +23,7 @@ def add_attendance(
     may_ask = is_confirmed or not membership.is_counted
     target = requested_id = membership.choose_target(head) if may_ask else None
     reported_id = None
-    if label == SELF_ASSIGNED and membership.may_presume_cluster(head):
-        reported_id, requested_id = target, None
-    elif label in UNLABELED and (target or needs_label or index not in list_deferred_devices(head)):
+    if label in UNLABELED and (target or needs_label or index not in list_deferred_devices(head)):
         reported_id = membership.get_counted_cluster(head)
         if label == SELF_ASSIGNED and membership.is_signature_known and not membership.signature:
             # It makes the member provisional.

@@ -58,10 +58,8 @@ def plan_members(
         answered_count = attendance.answered_counts.get(index, 0)
         former_members = _get_set(old_groups, index) | listed[index]
         known = former_members | _get_set(attendance.reported, index)
-        # More may answer than remain, if the survey was ambiguous, or counted a restarted device
-        # in another cluster than it reports. Such a device is not among the answers.
-        named_count = len(former_members | (known & attendance.heard))
-        unlabeled_count = max(count_unlabeled_members(entry, known), answered_count - named_count)
+        # An ambiguous survey may have counted fewer than answer.
+        unlabeled_count = max(count_unlabeled_members(entry, known), answered_count - len(known))
         unlabeled_count = min(unlabeled_count, len(unlabeled))
         member_count = len(_get_set(groups, index) | waiting[index]) + unlabeled_count
         # Devices that leave the roster may have answered. They count for the majority only.

@@ -5,19 +5,20 @@ uncounted. An epoch names the device's cluster, in its member table or among a c
 and that overrides the device's disk. A device that is not counted, or whose signature selects
 another cluster, asks with its vote in a collect wave. A lost message thus leaves a count too high,
 never too low. An UNKNOWN device relies on its disk if that has the epoch's partition. A
-SELF_ASSIGNED one relies on its disk, or else on the signature that it gave the first survey.
+SELF_ASSIGNED one relies on its disk, or else on the stored signature that it gave the first
+survey. No device infers from its present signature which cluster counts it.
 
 Every record names its learners and its provisional members; see meshfl.membership.locks. Both ask
 to join their own cluster once it admits members.
 """
 
 from collections.abc import Collection
-from enum import Enum, auto
 from string import digits
 
 from meshfl.clustering.assignment import assign_cluster, fits_nearest_landmark
 from meshfl.clustering.partition import decode_partition
 from meshfl.membership.locks import admits_members, select_closed_ids, select_omitted_ids
+from meshfl.protocol.durable import SurveyAnswers
 from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN, UNLABELED
 from meshfl.protocol.records import Epoch, get_cluster_number
@@ -26,25 +27,15 @@ from meshfl.protocol.records import Epoch, get_cluster_number
 MAX_SURVEY_ATTEMPT_COUNT = 8
 
 
-class FirstSurvey(Enum):
-    """A boot's part in the fleet's first survey, unless that is its signature."""
-
-    # An earlier boot on the same disk may have given its signature.
-    EARLIER_BOOT = auto()
-    # The signature was pending, the disk is blank, or the partition has been replaced.
-    UNUSABLE = auto()
-    NO_SIGNATURE = auto()
-
-
 class Membership:
     __slots__ = (
         "_counted_partition",
+        "_first_signature",
+        "_is_disk_replaced",
         "_is_rule_applied",
-        "_survey_answers",
         "cluster_id",
         "cluster_index",
         "cluster_mask",
-        "first_survey",
         "has_asked",
         "index",
         "is_counted",
@@ -55,9 +46,17 @@ class Membership:
         "is_signature_known",
         "own_cluster_id",
         "signature",
+        "survey_answers",
     )
 
-    def __init__(self, index: int, cluster_id: str | None, head: Epoch) -> None:
+    def __init__(
+        self,
+        index: int,
+        cluster_id: str | None,
+        head: Epoch,
+        survey_answers: SurveyAnswers = (),
+        is_disk_replaced: bool = False,
+    ) -> None:
         """The disk of device `index` has it in `cluster_id` at `head`."""
         self.index = index
         self.signature: bytes | None = None
@@ -78,11 +77,11 @@ class Membership:
         self._is_rule_applied = False
         self._counted_partition = head.partition
         self.has_asked = False
-        self.first_survey: FirstSurvey | bytes = (
-            FirstSurvey.EARLIER_BOOT if head.roster else FirstSurvey.UNUSABLE
-        )
-        # Each with its wave's identifier, until a partition shows which wave it counted.
-        self._survey_answers: tuple[tuple[int, FirstSurvey | bytes], ...] = ()
+        # Until a partition shows which wave it counted, whose answer becomes `_first_signature`.
+        self.survey_answers = survey_answers
+        self._first_signature: bytes | None = None
+        # A boot on the former disk may have given the same wave another signature.
+        self._is_disk_replaced = is_disk_replaced
 
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
@@ -102,11 +101,17 @@ class Membership:
         label = head.get_former_label(self.index)
         return None if label is None else head.record.clusters[label].head.cluster_id
 
-    def record_first_survey(self, wave_id: int) -> None:
-        """The wave may count for nothing, as in a fragment of blank disks in a running fleet."""
-        missing = FirstSurvey.NO_SIGNATURE if self.is_signature_known else FirstSurvey.UNUSABLE
-        answers = *self._survey_answers, (wave_id, self.signature or missing)
-        self._survey_answers = answers[-MAX_SURVEY_ATTEMPT_COUNT:]
+    def record_first_survey(self, wave_id: int) -> bool:
+        """Fix the device's answer to a wave, unless a boot has done so. Return whether it is new.
+
+        The wave may count for nothing, as in a fragment of blank disks in a running fleet.
+        """
+        if wave_id in dict(self.survey_answers):
+            return False
+        answer = (self.signature or b"") if self.is_signature_known else None
+        self.survey_answers = (*self.survey_answers, (wave_id, answer))[-MAX_SURVEY_ATTEMPT_COUNT:]
+        self.is_refreshed = False
+        return True
 
     def enter_survey(self, head: Epoch) -> bytes | None:
         """Return the signature for a summary, unless it belongs to a locked cluster of `head`."""
@@ -116,16 +121,6 @@ class Membership:
             return self.signature
         cluster_id = self._assign_permitted_cluster(head, head.partition, None, locked_ids)
         return None if cluster_id in locked_ids else self.signature
-
-    def may_presume_cluster(self, head: Epoch) -> bool:
-        """Return whether a restarted SELF_ASSIGNED device presumes that its signature is unchanged.
-
-        It then reports its cluster, and is a member once the table has that label. A request to
-        join would count every device twice after a blackout between the survey and its commit.
-        After the first models, the signature may have drifted.
-        """
-        is_restarted = self.first_survey is FirstSurvey.EARLIER_BOOT and not self.is_counted
-        return is_restarted and self.signature is not None and not head.model_masks
 
     def choose_cluster(self, head: Epoch, partition: bytes) -> int:
         """Return the device's cluster index in a planned `partition`."""
@@ -167,10 +162,9 @@ class Membership:
         if (self.is_settled and is_unchanged) or not epoch.partition:
             return False
         previous_id = self.cluster_id
-        if self._survey_answers:
+        if self.survey_answers:
             wave_id = decode_partition(epoch.partition).survey_wave_id
-            self.first_survey = dict(self._survey_answers).get(wave_id, self.first_survey)
-            self._survey_answers = ()
+            self._first_signature, self.survey_answers = dict(self.survey_answers).get(wave_id), ()
         self._is_rule_applied &= not is_new_partition
         if label < SELF_ASSIGNED:
             cluster_id = epoch.record.clusters[label].head.cluster_id
@@ -194,19 +188,18 @@ class Membership:
 
     def _select_first_cluster(self, epoch: Epoch) -> str | None:
         """Return the cluster in which the first survey counted the device, if that is known."""
-        if not decode_partition(epoch.partition).is_first:
-            self.first_survey = FirstSurvey.UNUSABLE
         if self.is_counted:
             return self._find_former_cluster(epoch.cluster_indexes)
-        if isinstance(self.first_survey, bytes):
-            cluster_id, is_outlier = assign_cluster(epoch.partition, self.first_survey, None)
-            if self.first_survey == self.signature:
-                self.own_cluster_id, self.is_outlier = cluster_id, is_outlier
-                self._is_rule_applied = True
-            return cluster_id
-        if self.first_survey is FirstSurvey.NO_SIGNATURE:
-            return decode_partition(epoch.partition).get_largest_id()
-        return None
+        signature, rule = self._first_signature, decode_partition(epoch.partition)
+        if signature is None or not rule.is_first or self._is_disk_replaced:
+            return None
+        if not signature:
+            return rule.get_largest_id()
+        cluster_id, is_outlier = assign_cluster(epoch.partition, signature, None)
+        if signature == self.signature:
+            self.own_cluster_id, self.is_outlier = cluster_id, is_outlier
+            self._is_rule_applied = True
+        return cluster_id
 
     def _is_provisional(self, head: Epoch) -> bool:
         index = head.cluster_indexes.get(self.cluster_id or "")

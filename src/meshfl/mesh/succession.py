@@ -1,7 +1,7 @@
 """Passes the root's role on, and joins the trees that a failure leaves. See journal/failover.md.
 
-- After each epoch, the root names a *standby* on another machine. If that device becomes a root,
-  its tree has the best rank, and its first wave is a collect wave.
+- After each epoch, the root names a *standby* on another machine. If the root's node fails, that
+  device starts a tree of a later term with a collect wave. The other orphans wait for that tree.
 - A device that becomes a root has its nearest descendants contact other nodes. Trees thus merge
   next to the failure, and keep their paths elsewhere.
 - A root that is far from the center of its tree hands its role to the center.
@@ -19,12 +19,19 @@ from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.locations import has_other_domain
 from meshfl.protocol.mesh_messages import BorderSearch, MeshMessage, RootCentering, RootTransfer
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.protocol.wire import NO_DEVICE
 
 # With fewer hops, or inside one node, churn moves the root back and forth.
 MIN_HOP_COUNT = 8
 # The center accepts only after this long in the tree, which a node in a crash loop does not reach.
 MIN_TREE_SECONDS = 5.0
+# About the CPU time of a wave. An orphan waits as long as a tree of its own would keep a node busy.
+WAVE_MILLISECONDS_PER_DEVICE = 0.1
+
+
+def _names_standby(transfer: RootTransfer) -> bool:
+    return transfer.standby_epoch is not None and not transfer.wait_milliseconds
 
 
 class Succession:
@@ -35,13 +42,19 @@ class Succession:
         self._waves = waves
         self._tree = tree
 
-    def plan_succession(self, failure_domain: int, head_epoch: int) -> None:
-        """Call at the root after each epoch."""
+    def plan_succession(self, failure_domain: int, head_epoch: int, node_size: int) -> None:
+        """Call at the root after each epoch. `node_size` is the number of its node's devices."""
         if not self._waves.has_field_links:
+            wait_milliseconds = 1 + int(WAVE_MILLISECONDS_PER_DEVICE * node_size)
+            self._forward_transfer(
+                RootTransfer(failure_domain, head_epoch, False, wait_milliseconds)
+            )
             self._forward_transfer(RootTransfer(failure_domain, head_epoch))
-            device_count = max(self._tree.get_roster_size(), self._waves.measure_subtree()[0])
-            centering = RootCentering(int(CENTER_SHARE * device_count), 0, failure_domain)
-            self._forward_centering(centering)
+            roster_size = self._tree.get_roster_size()
+            # A subtree that has moved counts twice, and all of that excess may be in one branch.
+            excess_count = max(0, self._waves.measure_subtree()[0] - roster_size)
+            min_count = min(int(CENTER_SHARE * roster_size) + excess_count, MAX_DEVICE_COUNT)
+            self._forward_centering(RootCentering(min_count, 0, failure_domain))
 
     def transfer_root(self, failure_domain: int) -> None:
         """Make a device outside `failure_domain` the root, if the subtree has one."""
@@ -64,16 +77,18 @@ class Succession:
         if self._waves.has_field_links or not tree.has_former_tree():
             return
         has_majority = 2 * self._waves.measure_subtree()[0] > tree.get_roster_size()
-        tree.is_transfer_target = has_majority or tree.term > 0 or tree.root_rank == 0
+        tree.is_transfer_target = has_majority or tree.term > 0
         self._search_border(BorderSearch(node_hop_count=1))
 
     def handle_message(
         self, source: int, message: BorderSearch | RootCentering | RootTransfer, *, can_solve: bool
     ) -> None:
         if source != self._waves.position.parent:
-            is_search = isinstance(message, RootTransfer) and message.needs_solver
-            if is_search and source in self._waves.children:
-                self._search_solver(message, source)
+            if isinstance(message, RootTransfer) and source in self._waves.children:
+                if message.needs_solver:
+                    self._search_solver(message, source)
+                elif _names_standby(message):
+                    self._forward_transfer(message, source)
             return
         if isinstance(message, RootTransfer):
             self._handle_transfer(message, can_solve)
@@ -102,7 +117,7 @@ class Succession:
         elif not (transfer.needs_solver or self._is_outside(transfer.failure_domain)):
             self._forward_transfer(transfer)
         elif transfer.standby_epoch is not None:
-            self._tree.standby_epoch = transfer.standby_epoch
+            self._tree.succession = transfer
         else:
             self._tree.take_over_root()
 
@@ -116,14 +131,23 @@ class Succession:
         ]
         self._port.send(min(children, default=waves.position.parent), transfer)
 
-    def _forward_transfer(self, transfer: RootTransfer) -> None:
+    def _forward_transfer(self, transfer: RootTransfer, previous_child: int = NO_DEVICE) -> None:
+        """`previous_child` has returned it, since its subtree moved after the last wave."""
+        children = self._waves.children
         targets = [
             (subtree.device_count, child)
-            for child, subtree in self._waves.children.items()
+            for child, subtree in children.items()
             if has_other_domain(subtree.subtree_domains, transfer.failure_domain)
         ]
-        if targets:
+        if previous_child != NO_DEVICE:
+            previous = children[previous_child].device_count, previous_child
+            targets = [target for target in targets if target < previous]
+        if transfer.wait_milliseconds:
+            self._port.multicast([child for _, child in targets], transfer)
+        elif targets:
             self._port.send(max(targets)[1], transfer)
+        elif _names_standby(transfer):
+            self._port.send(self._waves.position.parent, transfer)
 
     def _handle_centering(self, centering: RootCentering, can_solve: bool) -> None:
         if (

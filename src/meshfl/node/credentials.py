@@ -17,7 +17,7 @@ from meshfl.node.authorities import AuthorityHistory, encode_certificates
 from meshfl.node.authority_files import read_history, write_history
 from meshfl.node.config import AUTHORITIES_FILE, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
 from meshfl.protocol.regions import bind_payload
-from meshfl.weather.signatures import decode_publication
+from meshfl.weather.signatures import decode_min_publication
 
 DEVICE_GRANT_PREFIX = "urn:meshfl:v1:devices:"
 # deploy/forecast_alerts.yml uses the same period.
@@ -233,7 +233,7 @@ class Credentials:
         """A peer may still pass on what a retired authority had published before its retirement."""
         retirement = self.authorities.retirement
         if self.authorities.find_signer(payload, signature) < retirement.count and (
-            decode_publication(payload) > retirement.last_publication
+            decode_min_publication(payload) > retirement.last_publication
         ):
             raise ProtocolError("the weather is from a retired authority")
 

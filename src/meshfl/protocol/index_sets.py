@@ -23,7 +23,7 @@ def encode_indexes(indexes: Iterable[int]) -> bytes:
 
 @lru_cache(maxsize=256)
 def decode_indexes(encoded: bytes) -> FrozenBitMap:
-    """Release 0.2 stored roaring bitmaps."""
+    """Also take a roaring bitmap, which stream links carry and release 0.2 stored."""
     if encoded.startswith(RUNS_PREFIX):
         return FrozenBitMap(decode_runs(encoded, MAX_DEVICE_COUNT))
     return FrozenBitMap.deserialize(encoded) if encoded else FrozenBitMap()

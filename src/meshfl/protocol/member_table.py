@@ -23,7 +23,7 @@ FORMER_MEMBER_OFFSET = 128
 SELF_ASSIGNED = 253
 # No cluster counts the device.
 UNCOUNTED = 254
-# Any one cluster may count the device. Only releases up to 0.4 gave a device this label.
+# Any one cluster may count the device. Releases up to 0.4 and new generations give this label.
 UNKNOWN = 255
 UNLABELED = SELF_ASSIGNED, UNKNOWN
 # A run of changed labels takes about as many bytes as 5 labels, and far longer to encode.

@@ -25,12 +25,14 @@ def read_text_column(path: Path, name: str) -> list[str] | None:
     return texts
 
 
-def read_ratings(path: Path) -> list[float | None] | None:
-    """Like read_text_column, for RATING_COLUMN."""
+def read_ratings(path: Path, accepts_missing_marks: bool = True) -> list[float | None] | None:
+    """Like read_text_column, for RATING_COLUMN. A missing mark is a cell such as n/a or #REF!."""
     if (column := _read_device_column(path, RATING_COLUMN)) is None:
         return None
     table, cells, key_index = column
     ratings, is_invalid = parse_valid_numbers(table, cells)
+    if not accepts_missing_marks and table.delimiter is not None:
+        is_invalid |= np.isnan(ratings) & np.asarray(compute.not_equal(parse_text(cells), ""))
     problems = {
         "is no positive number; write it like 400, without a unit, or leave the cell empty": (
             is_invalid | (ratings <= 0) | np.isinf(ratings)

@@ -10,7 +10,15 @@ from itertools import chain, starmap
 from pyroaring import BitMap
 
 from meshfl.checker.members import list_learners
-from meshfl.protocol.history import Choose, ClusterChoice, Commit, Entry, Propose, Train
+from meshfl.protocol.history import (
+    Choose,
+    ClusterChoice,
+    Commit,
+    Entry,
+    HeadSummary,
+    Propose,
+    Train,
+)
 from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.records import get_cluster_number
 from meshfl.simulator.simulation import Simulation
@@ -105,6 +113,15 @@ class MinorityCheck:
                 f"{cluster_id}, but {len(members)} committed it",
             )
 
+    def _check_known_members(self, record: Propose, head: HeadSummary, member_count: int) -> None:
+        """`member_count` includes the absent members, which commit nothing."""
+        if member_count > head.max_member_count:
+            self.violations.setdefault(
+                "undercount",
+                f"epoch {record.epoch} counts at most {head.max_member_count} members of cluster "
+                f"{head.cluster_id}, but it has {member_count}",
+            )
+
     def _has_partition_of(self, commit: Commit, record: Propose) -> bool:
         return self._proposals[commit.epoch_hash].partition_hash == record.partition_hash
 
@@ -135,18 +152,27 @@ class MinorityCheck:
     def _check_clusters(self, record: Propose, parent: Propose) -> None:
         member_counts: Counter[str] = Counter()
         absent_counts: Counter[str] = Counter()
+        survivor_counts: Counter[str] = Counter()
         chosen_ids, learners = self._find_chosen_clusters(parent), list_learners(parent)
         learner_numbers = {
             device: get_cluster_number(head.cluster_id)
             for head in record.heads
             for device in decode_indexes(head.learners)
         }
+        # A generation labels each joiner of its parent, whatever that device has committed.
+        joiner_numbers = {
+            device: get_cluster_number(head.cluster_id)
+            for head in parent.heads
+            for device in chain(*starmap(range, head.joiners))
+        }
         for device, commit in self._commits.items():
             is_absent = commit.epoch < parent.epoch
             if not ((is_absent and device in self._revoked) or device in learners):
                 number = get_cluster_number(chosen_ids.get(device, commit.cluster_id or ""))
                 member_counts[number] += 1
-                absent_counts[number] += is_absent
+                next_number = joiner_numbers.get(device, number)
+                absent_counts[next_number if record.starts_generation else number] += is_absent
+                survivor_counts[next_number] += device in self._rosters[record.epoch_hash]
                 if learner_numbers.get(device) == number:
                     message = f"epoch {record.epoch} makes member index {device} a learner"
                     self.violations.setdefault("demoted_member", message)
@@ -155,6 +181,9 @@ class MinorityCheck:
         for index, head in enumerate(parent.heads):
             number = get_cluster_number(head.cluster_id)
             absent_count, member_count = absent_counts[number], member_counts[number]
+            self._check_known_members(parent, head, member_count)
+            if record.starts_generation:
+                self._check_known_members(record, record.heads[index], survivor_counts[number])
             if is_rename and record.heads[index].member_count >= absent_count:
                 continue
             if 2 * absent_count >= member_count > 0 and rounds.get(head.cluster_id) != head.round:

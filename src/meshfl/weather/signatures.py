@@ -6,6 +6,10 @@ from msgspec import msgpack
 
 from meshfl.weather.wire.messages import Announcement, Issue, SignedIssue
 
+# An issue from the future would make its zone ignore all others until then.
+MAX_CLOCK_ERROR_SECONDS = 3600
+_ISSUE_PREFIX = b"meshfl weather issue v1\n"
+
 SignPayload = Callable[[bytes], bytes]
 # Takes a payload and its signature, and raises ProtocolError if they do not match.
 VerifySignature = Callable[[bytes, bytes], None]
@@ -35,14 +39,17 @@ def encode_gateway_grant(publication: int, node_name: str) -> bytes:
     return b"meshfl weather gateway v1\n" + msgpack.encode((publication, node_name))
 
 
-def decode_publication(payload: bytes) -> int:
-    """Return the publication in any payload of this module."""
+def decode_min_publication(payload: bytes) -> int:
+    """Return the first publication in which the operator can sign a payload of this module."""
+    if payload.startswith(_ISSUE_PREFIX):
+        publication, issue = msgpack.decode(payload[len(_ISSUE_PREFIX) :], type=tuple[int, Issue])
+        return int(max(publication, issue.issue_time - MAX_CLOCK_ERROR_SECONDS))
     value = msgpack.decode(payload.partition(b"\n")[2])
     return int(value if isinstance(value, int) else value[0])
 
 
 def _encode_issue(issue: Issue, publication: int) -> bytes:
-    return b"meshfl weather issue v1\n" + msgpack.encode((publication, issue))
+    return _ISSUE_PREFIX + msgpack.encode((publication, issue))
 
 
 def _encode_announcement(publication: int) -> bytes:

@@ -79,7 +79,7 @@ class SearchReply(WireStruct, frozen=True, tag=43):
 class HolderRoute(WireStruct, frozen=True, tag=74):
     """Tells the parent the owners of archives in the sender's subtree, after each change."""
 
-    # From encode_indexes.
+    # For decode_indexes.
     holders: bytes
 
 

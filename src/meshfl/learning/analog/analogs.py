@@ -58,8 +58,12 @@ def select_analogs(history: History, neighbors: Indexes) -> Analogs:
     lags, span_matrix = _sample_lags(spans)
     day, short = slice(len(lags) - spans[3]), slice(-spans[3], None)
     indexes = (history.loads.shape[1] * rows + columns)[..., None] - lags
-    past_scaled, past = history.scaled_loads.take(indexes), history.loads.take(indexes)
-    future, previous = (history.loads.take(indexes[..., day] + n) for n in (day_steps, -1))
+    past_scaled, past = (
+        loads.take(indexes, mode="wrap") for loads in (history.scaled_loads, history.loads)
+    )
+    future, previous = (
+        history.loads.take(indexes[..., day] + n, mode="wrap") for n in (day_steps, -1)
+    )
     recent_scaled, recent = (
         loads.take(origin - lags, 1)[:, None] for loads in (history.scaled_loads, history.loads)
     )

@@ -51,11 +51,12 @@ def compute_baselines(history: History, quantiles: Floats) -> tuple[Floats, Floa
     terms[2] = np.sinh(np.fmin(np.fmax(days, lowest - margins), highest + margins))
     terms[2] -= np.sinh(median)
     terms[1:] *= terms[0]
-    is_rest_day = windows.is_rest_day.reshape(shape).astype(np.float32)
-    rest = np.einsum("trds,rds->trs", terms, is_rest_day[:, :day_count])[:, :, None]
+    is_rest_day = windows.is_rest_day.reshape(shape)
+    rest_weights = is_rest_day[:, :day_count].astype(np.float32)
+    rest = np.einsum("trds,rds->trs", terms, rest_weights)[:, :, None]
     working = terms.sum(2, keepdims=True) - rest
-    sums = is_rest_day * (rest + _OTHER_TYPE_WEIGHT * working)
-    sums += (1 - is_rest_day) * (working + _OTHER_TYPE_WEIGHT * rest)
+    sums = (working + _OTHER_TYPE_WEIGHT * rest).repeat(is_rest_day.shape[1], 2)
+    np.copyto(sums, rest + _OTHER_TYPE_WEIGHT * working, where=is_rest_day)
     sums[:, :, :day_count] -= terms
     means = sums[1:] / (sums[0] + _OTHER_TYPE_WEIGHT**2)
     return (means[0] + median).reshape(row_count, -1), (means[1] + np.sinh(median)).reshape(

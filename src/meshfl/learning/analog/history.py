@@ -71,12 +71,21 @@ def compress_history(windows: Windows) -> History:
     scaled_loads[:, :column_count] = clip_scaled_loads(np.divide(readings, scales[:, None]))
     loads = np.arcsinh(scaled_loads)
     past = loads[:, :column_count]
-    changes = np.abs(past[:, 1:] - past[:, :-1])
+    changes = _measure_changes(past)
     limits = compute_quantiles(_drop_zeros(changes.copy()), [0.85])[0, :, None]
     units = fill_missing(compute_mean(np.minimum(changes, limits))) + _MIN_UNIT
     gap_steps = np.argmax((past == past)[:, ::-1], axis=1, keepdims=True)
     newest = fill_missing(np.take_along_axis(past, column_count - 1 - gap_steps, 1))
     return History(windows, scaled_loads, loads, scales, units, newest, gap_steps)
+
+
+def _measure_changes(loads: Floats) -> Floats:
+    """Return the magnitudes of the changes per step, or across the gaps of a row that has none."""
+    changes: Floats = np.abs(loads[:, 1:] - loads[:, :-1])
+    for row in np.flatnonzero(np.isnan(changes).all(1)):
+        readings = loads[row, ~np.isnan(loads[row])]
+        changes[row, : len(readings[1:])] = np.abs(np.diff(readings))
+    return changes
 
 
 def clip_scaled_loads(scaled_loads: Floats) -> Floats:
@@ -86,7 +95,8 @@ def clip_scaled_loads(scaled_loads: Floats) -> Floats:
 def take_columns(values: NDArray[Scalar], columns: Indexes) -> NDArray[Scalar]:
     """Return values[row, columns[row, ...]] of a contiguous array."""
     starts = np.arange(0, values.size, values.shape[1]).reshape(-1, *[1] * (columns.ndim - 1))
-    return values.take(starts + columns)
+    # For valid indexes, this mode takes 0.6 of the time of the default one.
+    return values.take(starts + columns, mode="wrap")
 
 
 def _drop_zeros(magnitudes: Floats) -> Floats:

@@ -149,7 +149,8 @@ def _encode_inputs(
     pair_states = np.ascontiguousarray(parameters["pair"].T) @ inputs.pair_features
     pair_states += (parameters["key"].T @ embeddings.mT)[:, None]
     pair_states += queries[..., None]
-    np.maximum(pair_states, 0, out=pair_states)
+    # np.maximum with a scalar takes three times as long.
+    pair_states.clip(0, np.inf, out=pair_states)
 
     def backward(d_lead_states: Floats, d_pair_states: Floats) -> None:
         d_pair_states *= pair_states > 0

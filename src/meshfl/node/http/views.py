@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 from pyroaring import BitMap
 
+from meshfl.archive.layout import read_model
 from meshfl.client import schema
 from meshfl.clustering.partition import decode_partition, decode_record, has_former_clusters
 from meshfl.groups.catalog import list_group_ids
@@ -53,6 +54,17 @@ async def iterate_device_pages(node: Node) -> AsyncIterator[list[DeviceSpec]]:
     for start in range(0, len(specs), DEVICE_PAGE_SIZE):
         await node.driver.request_gate.wait_for_listing_turn()
         yield [spec for spec in specs[start : start + DEVICE_PAGE_SIZE] if spec.index in host.specs]
+
+
+async def find_model(node: Node, model_hash: bytes) -> bytes | None:
+    """A model that arrives after its commit is served before any write stores it."""
+    if (model := read_model(node.store, model_hash)) is not None:
+        return model
+    async for specs in iterate_device_pages(node):
+        for status in node.list_statuses(specs):
+            if status.serving and status.serving.model_hash == model_hash:
+                return status.served_model
+    return None
 
 
 async def build_summary(

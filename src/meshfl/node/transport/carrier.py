@@ -2,8 +2,11 @@
 
 import socket
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import ClassVar, Protocol
+
+from OpenSSL import SSL
 
 from meshfl.node.addresses import Address
 from meshfl.node.credentials import Credentials, NodeCertificate
@@ -74,13 +77,37 @@ class Carrier(ABC):
         self.listener = listener
         self._resolver = Resolver()
         self._credentials, self._protocol_names = credentials, protocol_names
+        # By whether the context accepts expired peers.
+        self._contexts: dict[bool, SSL.Context] = {}
+        # The hosts whose next accepted handshake gets that context.
+        self._failed_hosts: deque[str] = deque(maxlen=MAX_ACCEPTED_HANDSHAKE_COUNT)
         self._load_context()
         credentials.renewal_callbacks.append(self._load_context)
 
+    def record_failed_handshake(self, host: str) -> None:
+        """`host` has dialed, and may have an expired certificate or have missed a rotation."""
+        self._failed_hosts.append(host)
+
+    def select_context(self, dialing_host: str | None) -> SSL.Context:
+        """Let a dialer's retry complete, so that the transport can name the peer that it refuses.
+
+        Only this handshake carries the endorsements. `dialing_host` is None if this node dials.
+        """
+        if is_retry := dialing_host in self._failed_hosts:
+            assert dialing_host is not None
+            self._failed_hosts.remove(dialing_host)
+        if is_retry not in self._contexts:
+            self._contexts[is_retry] = build_context(
+                self._credentials,
+                self._protocol_names,
+                is_datagram=self.is_datagram,
+                accepts_expired_peers=is_retry,
+            )
+        return self._contexts[is_retry]
+
     def _load_context(self) -> None:
-        self.context = build_context(
-            self._credentials, self._protocol_names, is_datagram=self.is_datagram
-        )
+        self._contexts.clear()
+        self.select_context(None)
 
     @abstractmethod
     async def start(self, listening_socket: socket.socket) -> None: ...

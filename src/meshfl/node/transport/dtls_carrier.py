@@ -102,7 +102,8 @@ class DtlsSession(Session):
     def __init__(
         self, carrier: "DtlsCarrier", key: SessionKey, address: SocketAddress, name: str | None
     ) -> None:
-        super().__init__(SecureChannel(carrier.context, name is not None, MAX_BODY_BYTES), name)
+        context = carrier.select_context(None if name else address[0])
+        super().__init__(SecureChannel(context, name is not None, MAX_BODY_BYTES), name)
         self.key, self.address = key, address
         self.start_time = time.monotonic()
         self.flight_count = 0
@@ -146,6 +147,8 @@ class DtlsSession(Session):
             self.advance_handshake(body)
         except ProtocolError as error:
             self._listener.record_refusal(f"{self.dialed_name or source[0]}: {error}")
+            if self.dialed_name is None:
+                self._carrier.record_failed_handshake(source[0])
             self.close()
         if flight := self.channel.take_output():
             self._flight, self._request, self.address = pack_records(flight), body, source

@@ -27,9 +27,16 @@ READ_SIZE_BYTES = 1 << 16
 
 
 def build_context(
-    credentials: Credentials, protocol_names: Sequence[bytes], *, is_datagram: bool
+    credentials: Credentials,
+    protocol_names: Sequence[bytes],
+    *,
+    is_datagram: bool,
+    accepts_expired_peers: bool = False,
 ) -> SSL.Context:
-    """Offer `protocol_names` through ALPN, the preferred first."""
+    """Offer `protocol_names` through ALPN, the preferred first.
+
+    `accepts_expired_peers` has the effect of that attribute of `credentials`.
+    """
 
     def select_protocol(connection: SSL.Connection, offered_names: list[bytes]) -> Any:
         return next(
@@ -46,7 +53,8 @@ def build_context(
         ) from None
     context.use_certificate(load_der_x509_certificate(credentials.certificate.der_bytes))
     context.use_privatekey_file(credentials.directory / KEY_FILE)
-    _load_authorities(context, credentials)
+    accepts_expired_peers |= credentials.accepts_expired_peers
+    _load_authorities(context, credentials, accepts_expired_peers)
     context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
     context.set_alpn_protos(list(protocol_names))
     context.set_alpn_select_callback(select_protocol)
@@ -60,17 +68,19 @@ def build_context(
     return context
 
 
-def _load_authorities(context: SSL.Context, credentials: Credentials) -> None:
+def _load_authorities(
+    context: SSL.Context, credentials: Credentials, accepts_expired_peers: bool
+) -> None:
     """Endorsements lengthen each handshake, so they are sent only while a peer may need them."""
     history, trust_store = credentials.authorities, context.get_cert_store()
     assert trust_store is not None
-    first_number = 0 if credentials.accepts_expired_peers else history.retirement.count
+    first_number = 0 if accepts_expired_peers else history.retirement.count
     for certificate in history.certificates[first_number:]:
         trust_store.add_cert(crypto.load_certificate(crypto.FILETYPE_ASN1, certificate))
     issuer_number = history.find_issuer(credentials.certificate.verified_chain)
     for endorsement in reversed(history.endorsements[first_number:issuer_number]):
         context.add_extra_chain_cert(load_der_x509_certificate(endorsement))
-    if credentials.accepts_expired_peers:
+    if accepts_expired_peers:
         trust_store.set_flags(VERIFY_NO_CHECK_TIME)
 
 

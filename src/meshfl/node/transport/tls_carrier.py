@@ -28,12 +28,14 @@ CONNECT_TIMEOUT_SECONDS = 9.0
 
 class TlsSession(Session, asyncio.Protocol):
     def __init__(self, carrier: "TlsCarrier", name: str | None = None) -> None:
-        super().__init__(SecureChannel(carrier.context, name is not None, None), name)
+        self._carrier, self.dialed_name, self.is_established = carrier, name, False
         self.handshake_ended = asyncio.Event()
         self._handshakes, self._listener = carrier.accepted_handshakes, carrier.listener
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
+        self._transport, name = cast(asyncio.Transport, transport), self.dialed_name
+        context = self._carrier.select_context(None if name else self.get_remote_host())
+        super().__init__(SecureChannel(context, name is not None, None), name)
         if hasattr(socket, "TCP_USER_TIMEOUT"):
             transport.get_extra_info("socket").setsockopt(
                 socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLISECONDS
@@ -58,6 +60,8 @@ class TlsSession(Session, asyncio.Protocol):
         except ProtocolError as error:
             peer = self.dialed_name or self.get_remote_host()
             self._listener.record_refusal(f"{peer}: {error}")
+            if self.dialed_name is None and not self.is_established:
+                self._carrier.record_failed_handshake(peer)
             self.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -77,10 +81,13 @@ class TlsSession(Session, asyncio.Protocol):
         self._listener.remove_session(self)
 
     def _receive_handshake(self, data: bytes) -> None:
-        self.advance_handshake(data)
-        if flight := self.channel.take_output():
-            self._transport.write(flight)
-            self._listener.count_packet(TCP_HEADER_BYTES + len(flight))
+        try:
+            self.advance_handshake(data)
+        finally:
+            # After an error, this is the alert.
+            if flight := self.channel.take_output():
+                self._transport.write(flight)
+                self._listener.count_packet(TCP_HEADER_BYTES + len(flight))
         if self.is_established:
             self._end_handshake()
             self._listener.admit_session(self)
