@@ -1,10 +1,15 @@
 """The wire schema changes only with a new protocol level."""
 
+import hashlib
+
 import pytest
 from msgspec import msgpack
 
 from meshfl.protocol import levels
-from tests.compatibility.golden_messages import build_samples, read_golden_messages
+from tests.compatibility.golden_messages import build_samples, get_golden_path, read_golden_messages
+
+RELEASED_DIGESTS = {1: "5b9522384d85d120d806a8fd8226604839a76fd2caeb4e8b587d2c960ac3aea5"}
+REENCODED_TYPES = "EpochRecord", "Issue"
 
 
 def test_the_schema_is_that_of_the_newest_level():
@@ -14,8 +19,33 @@ def test_the_schema_is_that_of_the_newest_level():
     )
 
 
+def test_the_messages_of_released_levels_are_frozen():
+    for level, expected_digest in RELEASED_DIGESTS.items():
+        assert hashlib.sha256(get_golden_path(level).read_bytes()).hexdigest() == expected_digest
+
+
+def remove_appended_fields(value, original):
+    """Return what a release that knows only the fields of `original` decodes from `value`."""
+    if isinstance(value, list) and isinstance(original, list):
+        return list(map(remove_appended_fields, value, original))
+    if isinstance(value, dict) and isinstance(original, dict):
+        return {key: remove_appended_fields(value[key], item) for key, item in original.items()}
+    return value
+
+
 @pytest.mark.parametrize("level", range(levels.MIN_LEVEL, levels.MAX_LEVEL + 1))
-def test_a_message_of_each_level_is_relayed_unchanged(level):
+def test_a_message_of_each_level_is_relayed_with_all_of_its_fields(level):
     samples = build_samples()
     for name, encoded in read_golden_messages(level).items():
+        relayed = msgpack.encode(msgpack.decode(encoded, type=type(samples[name])))
+        known_fields = remove_appended_fields(msgpack.decode(relayed), msgpack.decode(encoded))
+        assert msgpack.encode(known_fields) == encoded, name
+
+
+@pytest.mark.parametrize("level", range(levels.MIN_LEVEL, levels.MAX_LEVEL + 1))
+def test_a_hashed_or_signed_value_of_each_level_keeps_its_bytes(level):
+    """A delta, a signature or a hash is checked against the value's new encoding."""
+    samples, golden_messages = build_samples(), read_golden_messages(level)
+    for name in REENCODED_TYPES:
+        encoded = golden_messages[name]
         assert msgpack.encode(msgpack.decode(encoded, type=type(samples[name]))) == encoded, name

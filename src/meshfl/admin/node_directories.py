@@ -16,11 +16,9 @@ from meshfl.node.config import (
     ENROLLMENTS_FILE,
     EncodedProvisioning,
     ProvisioningHeader,
-    build_first_roster,
     parse_node_number,
 )
 from meshfl.node.enrollments import open_body
-from meshfl.protocol.records import build_epoch
 from meshfl.storage.data_directory import STATE_FILE, Identity, encode_first_state
 from meshfl.storage.files import PRIVATE_DIRECTORY_MODE, create_file, sync_trees
 
@@ -107,8 +105,7 @@ def _encode_tasks(
 def _run_task(key_pem: bytes, history: AuthorityHistory, task: bytes) -> list[bytes]:
     [authority] = decode_authorities(key_pem, history)
     nodes = msgpack.decode(task, type=Task)
-    first = nodes[0][1]
-    epoch = build_epoch(0, build_first_roster(first.initial_device_count or 0, first.first_roster))
+    epoch = nodes[0][1].build_first_epoch()
     for record, provisioning in nodes:
         directory = _get_directory(record)
         write_node_directory(authority, directory, record, provisioning)

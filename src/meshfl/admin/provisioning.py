@@ -31,7 +31,7 @@ from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.changes import format_node_name
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, TransportName
-from meshfl.protocol.records import build_epoch
+from meshfl.protocol import levels
 from meshfl.protocol.regions import format_fleet_id
 from meshfl.protocol.settings import FleetSettings
 from meshfl.storage.data_directory import Identity, format_directory
@@ -159,10 +159,7 @@ def format_node(config_path: Path, data_directory: Path) -> None:
         data_directory,
         Identity(config.settings.fleet_id, config.name),
         [spec.index for spec in provisioning.specs],
-        build_epoch(
-            0,
-            files.build_first_roster(provisioning.initial_device_count, provisioning.first_roster),
-        ),
+        provisioning.build_first_epoch(),
     )
     sync_trees([data_directory])
 
@@ -293,5 +290,6 @@ def _register_nodes(
                 peer_devices={contacts[peer][0]: ranges[peer] for peer in peer_nodes},
                 region=region,
                 border_links=border_links,
+                first_level=levels.MAX_LEVEL,
             ),
         )

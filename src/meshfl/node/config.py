@@ -14,6 +14,8 @@ from pyroaring import BitMap
 from meshfl.errors import InputError
 from meshfl.node.addresses import parse_address
 from meshfl.protocol.borders import BorderLink
+from meshfl.protocol.levels import FIRST_LEVEL
+from meshfl.protocol.records import Epoch, build_epoch
 from meshfl.protocol.regions import ONLY_REGION, Region, format_region_key
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.storage.files import write_file
@@ -99,6 +101,12 @@ class ProvisioningHeader(Struct, frozen=True, kw_only=True):
     first_roster: bytes | None = None
     region: Region = ONLY_REGION
     border_links: list[BorderLink] = []
+    # The protocol level of epoch 0: the highest of the release that ran `init`.
+    first_level: int = FIRST_LEVEL
+
+    def build_first_epoch(self) -> Epoch:
+        roster = build_first_roster(self.initial_device_count or 0, self.first_roster)
+        return build_epoch(0, roster, level=self.first_level)
 
 
 class Provisioning(ProvisioningHeader, frozen=True, kw_only=True):
