@@ -51,9 +51,12 @@ class AccuracyMonitor:
         host, forecasting = self._host, self._forecasting
         await asyncio.sleep(0)
         status = host.get_status(index) if index in host.specs else None
-        if status is None or status.served_model is None:
+        # A request can be older than a change of the horizon or the model. The workload cannot
+        # decode the device's former model, which `has_own_cluster` excludes.
+        if status is None or status.served_model is None or not status.has_own_cluster:
             return None
-        settings, workload = host.settings, forecasting.workload
+        workload = forecasting.workload
+        settings = workload.settings
         history = forecasting.buffer.build_repeated_window(index).series
         if (readings := select_readings(history, settings.step_seconds)) is None:
             return None

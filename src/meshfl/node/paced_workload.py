@@ -63,7 +63,7 @@ class PacedWorkload(ForecastWorkload):
         return devices
 
     def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
-        pacing_seconds = PACING_SECONDS + self._settings.round_interval_seconds
+        pacing_seconds = PACING_SECONDS + self.settings.round_interval_seconds
         self._pacing_end_time = time.monotonic() + pacing_seconds
         self.batch_size = min(self.batch_size, self._full_batch_size)
         return super().compute_forecast(device, model)

@@ -90,7 +90,7 @@ class ForecastHandlers:
         with suppress(ConnectionError):
             await response.prepare(request)
             await response.write(b'{"overloads":[')
-            settings = self._node.host.settings
+            settings = get_forecasting(self._node).workload.settings
             groups = await self._group_devices(ratings_kw)
             rated_count = sum(map(len, groups.values()))
             await self._stream_elements(response, groups, selector.select_overloads)
