@@ -20,7 +20,7 @@ from tests.support.commands import run_command
 from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until
 
-RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.4.0"
+RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"
 PORT_PATTERN = re.compile(rb"(?<=127\.0\.0\.1:)\d{5}")
 NODES = range(3)
 # All released fields but the witnesses, which check_versions compares separately.

@@ -7,12 +7,21 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
 
 import pytest
 
+import meshfl
 from meshfl.client.node import NodeError
 from meshfl.protocol.levels import MAX_LEVEL, RELEASE
+from meshfl.synthetic.generator import generate_fleet
 from tests.compatibility.next_release import NEXT_LEVEL, NEXT_RELEASE, build_next_release
+from tests.compatibility.previous_release import (
+    PREVIOUS_LEVEL,
+    PREVIOUS_RELEASE,
+    extract_previous_release,
+)
 from tests.support.commands import run_command
 from tests.support.process_fleet import ProcessFleet
 from tests.support.running_fleet import post_next_reading
@@ -22,27 +31,43 @@ NODES = range(10)
 GATEWAY, OLD_DISK_NODE, LATE_NODE, STRAGGLER = 3, 4, 8, 9
 
 
-class MixedFleet(ProcessFleet):
-    def __init__(self, directory, transport):
-        super().__init__(directory, len(NODES), len(NODES), transport=transport)
-        self.next_path = str(build_next_release(directory / "next"))
+class Release(NamedTuple):
+    name: str
+    level: int
+    source_directory: Path
 
-    def start_release(self, node, release):
+
+CURRENT = Release(RELEASE, MAX_LEVEL, Path(meshfl.__file__).parents[1])
+
+
+class MixedFleet(ProcessFleet):
+    """The release `old` provisions it, and is the one that `start_all` starts."""
+
+    def __init__(self, directory, transport, old, new):
+        self.directory, self.state, self.processes = directory, directory / "state", {}
+        self.old, self.new = old, new
+        generate_fleet(directory / "fleet", len(NODES), scenario="uniform", days=7)
+        options = "--nodes", len(NODES), "--round-interval", 0.5, "--transport", transport
+        self.run_release(old, "init", directory / "fleet", "--state", self.state, *options)
+
+    def start_node(self, node, release=None):
         with pytest.MonkeyPatch.context() as patch:
-            if release == NEXT_RELEASE:
-                patch.setenv("PYTHONPATH", self.next_path)
-            self.start_node(node)
+            patch.setenv("PYTHONPATH", str((release or self.old).source_directory))
+            super().start_node(node)
 
     def install_release(self, node, release):
         self.stop_node(node)
-        self.start_release(node, release)
+        self.start_node(node, release)
         wait_until(self.get_client(node).is_ready)
 
-    def run_next_command(self, *arguments):
-        command = [sys.executable, "-m", "meshfl", "fleet", *map(str, arguments)]
-        command += ["--state", self.state, "--url", self.get_entry(GATEWAY).api_url]
-        environment = os.environ | {"PYTHONPATH": self.next_path}
+    def run_release(self, release, *arguments):
+        command = [sys.executable, "-m", "meshfl", *map(str, arguments)]
+        environment = os.environ | {"PYTHONPATH": str(release.source_directory)}
         return subprocess.check_output(command, env=environment, text=True)
+
+    def run_fleet_command(self, *arguments):
+        options = "--state", self.state, "--url", self.get_entry(GATEWAY).api_url
+        return self.run_release(self.new, "fleet", *arguments, *options)
 
     def get_fleet(self):
         return self.get_client(GATEWAY).get_fleet()
@@ -80,74 +105,83 @@ def count_epochs_without_version(fleet):
     return cluster.version - cluster.round
 
 
-def roll_forward_and_back(fleet):
+def roll_forward_and_back(fleet, setting):
+    fleet.run_release(fleet.new, "upgrade", "--state", fleet.state)
     for node in range(5):
-        fleet.install_release(node, NEXT_RELEASE)
-    fleet.wait_for_releases({RELEASE: 5, NEXT_RELEASE: 5})
-    assert "In effect" in fleet.run_next_command("set", "next_setting=1")
-    fleet.install_release(0, RELEASE)
+        fleet.install_release(node, fleet.new)
+    fleet.wait_for_releases({fleet.old.name: 5, fleet.new.name: 5})
+    assert "In effect" in fleet.run_fleet_command("set", setting)
+    fleet.install_release(0, fleet.old)
     fleet.wait_for_new_version(*NODES)
     for node in (0, *range(5, LATE_NODE)):
-        fleet.install_release(node, NEXT_RELEASE)
+        fleet.install_release(node, fleet.new)
 
 
 def raise_level(fleet):
-    assert "not yet" in fleet.run_next_command("activate", "--level", NEXT_LEVEL, "--wait", 0)
+    assert "not yet" in fleet.run_fleet_command("activate", "--level", fleet.new.level, "--wait", 0)
     stragglers = ", ".join(map(fleet.get_device_id, (STRAGGLER, LATE_NODE)))
-    expected_text = f"level {NEXT_LEVEL} waits for more upgraded devices, such as {stragglers}"
+    expected_text = f"level {fleet.new.level} waits for more upgraded devices, such as {stragglers}"
     url = fleet.get_entry(GATEWAY).api_url
     wait_until(
         lambda: expected_text in " ".join(run_command("status", "--url", url).output.split())
     )
-    assert fleet.get_fleet().protocol_level == MAX_LEVEL
+    assert fleet.get_fleet().protocol_level == fleet.old.level
 
     proposer = wait_until(
         lambda: [node for node in NODES if fleet.get_client(node).get_summary().proposer_ids]
     )[0]
     fleet.stop_node(LATE_NODE)
-    fleet.start_release(LATE_NODE, NEXT_RELEASE)
+    fleet.start_node(LATE_NODE, fleet.new)
     wait_until(fleet.get_client(LATE_NODE).list_devices)
     fleet.kill_nodes(proposer)
-    fleet.start_release(proposer, NEXT_RELEASE)
-    wait_until(lambda: fleet.get_fleet().protocol_level == NEXT_LEVEL)
+    fleet.start_node(proposer, fleet.new)
+    wait_until(lambda: fleet.get_fleet().protocol_level == fleet.new.level)
 
 
 def return_straggler(fleet):
     client, device_id = fleet.get_client(STRAGGLER), fleet.get_device_id(STRAGGLER)
-    expected_text = f"uses protocol level {NEXT_LEVEL}, and release {RELEASE} speaks up to"
+    expected_text = f"level {fleet.new.level}, and release {fleet.old.name} speaks up to"
     wait_until(lambda: expected_text in (client.list_devices()[0].reason or ""))
     fleet.wait_for_new_version(*NODES[:STRAGGLER])
     assert client.get_forecast(device_id).source == "cluster"
     assert fleet.get_fleet().roster_size == len(NODES)
-    fleet.install_release(STRAGGLER, NEXT_RELEASE)
+    fleet.install_release(STRAGGLER, fleet.new)
 
 
 def refuse_downgrade_and_return_old_disk(fleet, old_data):
     fleet.stop_node(OLD_DISK_NODE)
-    fleet.start_release(OLD_DISK_NODE, RELEASE)
+    fleet.start_node(OLD_DISK_NODE, fleet.old)
     assert fleet.wait_for_exit(OLD_DISK_NODE) == 3
     assert "install a later release" in fleet.read_log(OLD_DISK_NODE).splitlines()[-1]
     data = fleet.get_directory(OLD_DISK_NODE) / "data"
     assert not list(data.glob("quarantine*"))
     shutil.rmtree(data)
     shutil.move(old_data, data)
-    fleet.start_release(OLD_DISK_NODE, NEXT_RELEASE)
+    fleet.start_node(OLD_DISK_NODE, fleet.new)
 
 
 @pytest.mark.parametrize("transport", ["stream", "dtls"])
-def test_a_fleet_is_upgraded_node_by_node_under_load(tmp_path, transport):
-    with closing(MixedFleet(tmp_path, transport)) as fleet:
+@pytest.mark.parametrize("step", ["from_previous", "to_next"])
+def test_a_fleet_is_upgraded_node_by_node_under_load(tmp_path, step, transport):
+    source_directory = tmp_path / "release"
+    if step == "from_previous":
+        old = Release(PREVIOUS_RELEASE, PREVIOUS_LEVEL, extract_previous_release(source_directory))
+        new, setting = CURRENT, "gossip_steps=2"
+    else:
+        new = Release(NEXT_RELEASE, NEXT_LEVEL, build_next_release(source_directory))
+        old, setting = CURRENT, "next_setting=1"
+    with closing(MixedFleet(tmp_path, transport, old, new)) as fleet:
         fleet.start_all()
         config, old_data = fleet.get_entry(OLD_DISK_NODE).config, tmp_path / "backup"
-        assert run_command("backup", config, "--output", old_data).exit_code == 0
+        fleet.run_release(old, "backup", config, "--output", old_data)
         skipped_count = count_epochs_without_version(fleet)
         with run_load(fleet) as served_versions:
-            roll_forward_and_back(fleet)
+            roll_forward_and_back(fleet, setting)
             raise_level(fleet)
             return_straggler(fleet)
             refuse_downgrade_and_return_old_disk(fleet, old_data)
             fleet.wait_for_new_version(*NODES)
-        fleet.wait_for_releases({NEXT_RELEASE: len(NODES)})
+        fleet.wait_for_releases({fleet.new.name: len(NODES)})
         assert count_epochs_without_version(fleet) == skipped_count
         assert all(
             versions and versions == sorted(versions) for versions in served_versions.values()
