@@ -8,7 +8,7 @@ from pathlib import Path
 
 from meshfl.client.fleet import FleetClient
 from meshfl.client.inspection import DeviceNames
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS, NodeClient, read_token
+from meshfl.client.node import NodeClient, read_token
 from meshfl.errors import InputError
 from meshfl.node.config import (
     API_TOKEN_FILE,
@@ -27,7 +27,7 @@ def connect_fleet(
     urls: Sequence[str] = (),
     token: str | None = None,
     ca_file: Path | str | None = None,
-    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: float | None = None,
     region: str | None = None,
     route_timeout_seconds: float = math.inf,
 ) -> FleetClient:

@@ -13,7 +13,7 @@ from rich.cells import cell_len
 
 from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS, read_token
+from meshfl.client.node import read_token
 
 # A rich table takes about 1 ms per row. A longer one is not folded to the terminal's width.
 MAX_FOLDED_ROW_COUNT = 200
@@ -43,9 +43,15 @@ class ClientOptions:
     )
     ca_file: Annotated[Path | None, typer.Option(help="CA certificate for https URLs.")] = None
     timeout_seconds: Annotated[
-        float,
-        typer.Option("--timeout", metavar="SECONDS", min=0.01, max=3600, help="Timeout per node."),
-    ] = DEFAULT_TIMEOUT_SECONDS
+        float | None,
+        typer.Option(
+            "--timeout",
+            metavar="SECONDS",
+            min=0.01,
+            max=3600,
+            help="Timeout per node. Default: 5 for the connection, and 30 for the response.",
+        ),
+    ] = None
     route_timeout_seconds: Annotated[
         float | None,
         typer.Option(

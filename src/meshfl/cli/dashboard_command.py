@@ -1,6 +1,7 @@
 """`meshfl dashboard`."""
 
 import sys
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -8,6 +9,7 @@ import typer
 
 from meshfl.cli import client_options as options
 from meshfl.cli.shared_options import expand_options
+from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.node.config import read_fleet_path, read_node_list
 
 
@@ -38,6 +40,9 @@ def run_dashboard(
     else:
         fleet = open_fleet(fleet_directory)
         devices = DeviceTable(fleet.device_ids, fleet.positions)
+    # The page polls, so it shows a silent node at once instead of waiting for a busy one.
+    timeout_seconds = client_options.timeout_seconds or DEFAULT_TIMEOUT_SECONDS
+    client_options = replace(client_options, timeout_seconds=timeout_seconds)
     inventory = Inventory(client_options.create_client, state_directory, devices.device_ids)
     serve_dashboard(FleetMonitor(inventory, devices, has_all_nodes=not urls), port)
 

@@ -13,7 +13,7 @@ from copy import copy
 from datetime import datetime
 from functools import lru_cache
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPException
 from numbers import Real
 from pathlib import Path
 from typing import TypeVar
@@ -21,6 +21,7 @@ from urllib.parse import SplitResult, parse_qs, quote, urlencode, urlsplit
 
 import msgspec
 
+from meshfl.client.connection import NodeConnection
 from meshfl.client.schema import (
     DEFAULT_MIN_PROBABILITY,
     AbsenceLookup,
@@ -46,8 +47,10 @@ from meshfl.protocol.records import compute_hash
 # Some msgspec releases encode a Decimal that is not finite by its name.
 _NON_FINITE_JSON = re.compile(rb"null|NaN|Infinity")
 DEFAULT_TIMEOUT_SECONDS = 5.0
-# A request that an overloaded node refuses is repeated for this multiple of the client's timeout.
+# A node that accepts connections is busy, not dead. A request that it refuses as overloaded is
+# repeated for this multiple of the client's timeout, and by default a response may take as long.
 RETRY_TIMEOUT_FACTOR = 6
+DEFAULT_RESPONSE_TIMEOUT_SECONDS = RETRY_TIMEOUT_FACTOR * DEFAULT_TIMEOUT_SECONDS
 # A node runs this many queries of the mesh at a time.
 MAX_QUERY_COUNT = 16
 # The clients of all regions behind one gateway leave some of those to other users.
@@ -125,19 +128,6 @@ def load_tls_context(ca_file: Path | None) -> ssl.SSLContext:
         raise InputError(f"cannot load the CA certificate {ca_file}: {error}") from error
 
 
-class TlsConnection(HTTPSConnection):
-    """Verifies a link-local address without its zone, which no certificate can hold."""
-
-    def __init__(self, address: str, timeout_seconds: float, context: ssl.SSLContext) -> None:
-        super().__init__(address, timeout=timeout_seconds, context=context)
-        self._tls_context = context
-
-    def connect(self) -> None:
-        HTTPConnection.connect(self)
-        host = self.host.partition("%")[0]
-        self.sock = self._tls_context.wrap_socket(self.sock, server_hostname=host)
-
-
 def read_token(path: Path) -> str:
     return path.read_text(encoding="utf-8-sig", errors="replace").strip()
 
@@ -204,6 +194,8 @@ class NodeClient:
 
     `ca_file` is the certificate that signed the node's; the default is the system's trust store.
     Readings are posted with the token in `write_token_file` if that exists, or else with `token`.
+    `timeout_seconds` limits the wait for a connection, and that for a response; the defaults are
+    5 and 30 s.
     `route_timeout_seconds` limits the wait for another region, as the gateway itself also does.
     """
 
@@ -215,16 +207,18 @@ class NodeClient:
         *,
         name: str | None = None,
         write_token_file: Path | str | None = None,
-        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        timeout_seconds: float | None = None,
         route_timeout_seconds: float = math.inf,
     ) -> None:
         if not route_timeout_seconds > 0:
             raise InputError(f"route_timeout_seconds must be positive, not {route_timeout_seconds}")
-        if not 0 < timeout_seconds < math.inf:
+        if timeout_seconds is not None and not 0 < timeout_seconds < math.inf:
             raise InputError(f"timeout_seconds must be positive and finite, not {timeout_seconds}")
         self.url = url.rstrip("/")
         self.name = name or self.url
-        self.timeout_seconds, self.route_timeout_seconds = timeout_seconds, route_timeout_seconds
+        self.timeout_seconds = timeout_seconds or DEFAULT_TIMEOUT_SECONDS
+        self.response_timeout_seconds = timeout_seconds or DEFAULT_RESPONSE_TIMEOUT_SECONDS
+        self.route_timeout_seconds = route_timeout_seconds
         self._parts = parse_url(self.url)
         # The regions through which the node forwards each request.
         self.route = tuple(parse_qs(self._parts.query).get(ROUTE_PARAMETER, ()))
@@ -393,13 +387,14 @@ class NodeClient:
     def _attempt_request(self, method: str, path: str, body: bytes | None) -> bytes | None:
         """Return None if the gateway, which limits that time, still waits for another node."""
         headers = self._select_headers(method, path)
+        connection = self._create_connection()
         try:
-            with closing(self._create_connection()) as connection:
+            with closing(connection):
                 connection.request(method, self._parts.path + path, body, headers)
                 response = connection.getresponse()
                 content = response.read()
         except TimeoutError as error:
-            raise NodeError(self.url, f"no response within {self.timeout_seconds:g} s") from error
+            raise NodeError(self.url, f"no response within {connection.timeout:g} s") from error
         except (OSError, HTTPException) as error:
             raise NodeError(self.url, getattr(error, "strerror", None) or repr(error)) from error
         if response.status < HTTPStatus.MULTIPLE_CHOICES:
@@ -435,12 +430,12 @@ class NodeClient:
                 return build_headers(read_token(Path(self._write_token_file)))
         return self._headers
 
-    def _create_connection(self) -> HTTPConnection:
+    def _create_connection(self) -> NodeConnection:
         # RFC 6874 spells the % before the zone of a link-local address as %25.
-        address, timeout = self._parts.netloc.replace("%25", "%"), self.timeout_seconds
-        if self._tls_context is None:
-            return HTTPConnection(address, timeout=timeout)
-        return TlsConnection(address, timeout, self._tls_context)
+        address = self._parts.netloc.replace("%25", "%")
+        return NodeConnection(
+            address, self._tls_context, self.timeout_seconds, self.response_timeout_seconds
+        )
 
     def _send_readings(
         self, path: str, readings: Iterable[Reading | DeviceReading]

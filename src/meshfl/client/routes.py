@@ -44,17 +44,23 @@ class RouteFinder:
     def send_request(
         self, region: str, request: Callable[[NodeClient], Result]
     ) -> tuple[NodeClient, Result] | None:
-        """Return a client of `region` and its result, or None if a fresh search finds no route."""
-        start_time = time.monotonic()
+        """Return a client of `region` and its result, or None if a fresh search finds no route.
+
+        A route that fails is always searched again, however recently it was found.
+        """
+        start_time, has_failed_route = time.monotonic(), False
         while True:
             with self._lock:
                 while region not in self._clients and (reached := next(self._search, None)):
                     self._clients[reached[0]] = reached[1]
                 client, search_time = self._clients.get(region), self._search_time
-            with suppress(NodeError):
-                if client is not None:
+            if client is not None:
+                with suppress(NodeError):
                     return client, request(client)
-            if search_time >= start_time - SHARED_SEARCH_SECONDS:
+                if has_failed_route:
+                    return None
+                has_failed_route = True
+            elif search_time >= start_time - SHARED_SEARCH_SECONDS:
                 return None
             with self._lock:
                 if self._search_time == search_time:

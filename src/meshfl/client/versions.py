@@ -366,5 +366,5 @@ class RegionCatalog:
     def _create_gateway(self) -> NodeClient:
         """Return a client of the most current node that also waits for a search over the mesh."""
         gateway = copy(self._list_responding_nodes()[0])
-        gateway.timeout_seconds += QUERY_TIMEOUT_SECONDS
+        gateway.response_timeout_seconds += QUERY_TIMEOUT_SECONDS
         return gateway

@@ -1,0 +1,53 @@
+"""The search for routes, on a graph of regions without nodes."""
+
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import pytest
+
+from meshfl.client import routes
+from meshfl.client.node import NodeError
+from meshfl.client.routes import RouteFinder
+
+RING = {"a": "bd", "b": "ac", "c": "bd", "d": "ac"}
+
+
+@dataclass
+class RegionClient:
+    dead_regions: set
+    route: str = "a"
+
+    def enter_region(self, region):
+        return replace(self, route=self.route + region)
+
+    def get_route(self):
+        assert all(second in RING[first] for first, second in pairwise(self.route))
+        if self.dead_regions.intersection(self.route):
+            raise NodeError(self.route, "unreachable")
+        return self.route
+
+
+@pytest.fixture(autouse=True)
+def share_every_search_of_the_ring(monkeypatch):
+    def list_adjacent_regions(client):
+        return None if client.dead_regions.intersection(client.route) else RING[client.route[-1]]
+
+    monkeypatch.setattr(routes, "_list_adjacent_regions", list_adjacent_regions)
+    monkeypatch.setattr(routes, "SHARED_SEARCH_SECONDS", float("inf"))
+
+
+def test_a_route_that_fails_just_after_its_search_is_replaced():
+    gateway = RegionClient(set())
+    finder = RouteFinder(gateway, "a")
+    assert finder.send_request("c", RegionClient.get_route)[1] == "abc"
+    gateway.dead_regions.add("b")
+    assert finder.send_request("c", RegionClient.get_route)[1] == "adc"
+    gateway.dead_regions.add("d")
+    assert finder.send_request("c", RegionClient.get_route) is None
+
+
+def test_a_request_that_fails_on_every_route_ends():
+    def refuse_request(client):
+        raise NodeError(client.route, "refused")
+
+    assert RouteFinder(RegionClient(set()), "a").send_request("c", refuse_request) is None
