@@ -29,7 +29,7 @@ tables. The cyclomatic complexity of `take_value_columns` was 43; no function th
 | Take every set of unknown headers with units for meters | `Consumo registado (kW)` and `Injeção registada (kW)` became two meters with positive load |
 | Read a unit from the end of any header | `Load 1000 kW` lost its factor. With a unit before a name, `kWp` was `P` in kW |
 | No exception for creation dates | `# Exported: 2025-01-20` is a common plain title. It is now a known whole line with exactly one date |
-| Refuse a file that mentions no unit | Not built: `time;MT_001;MT_002` is a documented layout. It remains kW, with a note |
+| Refuse a file that mentions no unit | Not built: `time;MT_001;MT_002` is a documented layout. It remained kW, with a note, [until that gave wrong loads](bugs/import-guesses.md) |
 
 **Check.** `tests/readings/test_import_utilities.py` has 46 model-written layouts that resemble the exports of
 utilities, historians and loggers. 16 need no flag, and 29 are refused with flags that give the true loads. One has

@@ -18,5 +18,8 @@ An independent test confirmed both errors of that rule. It dropped 4 of 7 real p
 15-minute charge at 150 kW above a base of 0.3 kW, and kept jumps of 10 kWh in a house and two jumps in adjacent
 intervals. Only the user knows the connection's capacity, so `--max-load-kw` replaces the rule with that limit.
 
-**Test.** `test_a_jump_of_a_register_is_a_gap` and
+Since the two readings cannot be told apart, such a change is now refused until that flag is given, and the floor of
+50 kW and the exception for adjacent intervals are gone. A swap of under 10 times the highest other load still counts as load.
+
+**Test.** `test_a_peak_that_may_be_a_meter_swap_needs_the_maximum_load` and
 `test_pulses_and_coarse_steps_of_a_register_are_load` in `tests/readings/test_import_exact_names.py`.

@@ -10,6 +10,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from meshfl.errors import InputError
 from meshfl.learning.sensor_status import inspect_sensor
 from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer, load_buffer
+from meshfl.readings.files import write_fleet_file
 from meshfl.readings.log import ReadingLog
 from meshfl.readings.posted import build_entries
 from meshfl.readings.sources import FileSource
@@ -221,6 +222,26 @@ def test_only_the_poll_reads_the_file_of_an_enrolled_device(fleet_path):
     buffer.replace_histories(buffer.read_changed_files())
     assert_array_equal(get_window(buffer, 1)[1], range(385))
     assert buffer.take_changed_devices() == [1]
+
+
+def test_a_deleted_file_leaves_the_window(fleet_path):
+    buffer = open_buffer(fleet_path, "ab")
+    buffer.add_readings(1, [END], [384])
+    assert len(get_window(buffer, 1)[1]) == 385
+    (fleet_path / "readings/b.csv").unlink()
+    buffer.replace_histories(buffer.read_changed_files())
+    assert get_window(buffer, 1)[1].tolist() == [384]
+    assert buffer.read_changed_files() == {}
+
+
+def test_a_device_file_replaces_its_rows_of_the_fleet_file(fleet_path):
+    rows = [(name, np.arange(START, END, 900), np.full(384, 7.0)) for name in "bc"]
+    write_fleet_file(fleet_path / "readings.parquet", rows, "UTC", "float64")
+    buffer = open_buffer(fleet_path, "abc")
+    assert [get_window(buffer, device)[1][-1] for device in range(3)] == [383, 383, 7]
+    (fleet_path / "readings/b.csv").unlink()
+    buffer.replace_histories(buffer.read_changed_files())
+    assert [get_window(buffer, device)[1][-1] for device in range(3)] == [383, 7, 7]
 
 
 def test_a_long_gap_after_sparse_readings_restores_a_released_history(fleet_path):

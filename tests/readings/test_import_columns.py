@@ -180,7 +180,6 @@ def test_channels_are_netted(tmp_path, header, rows, flags):
         ("U;I;P;Q", ["230;9;2;1"], "--value-column"),
         ("Power (mW)", ["2000"], "--value-column"),
         ("Channel;kW", ["Peak usage;4", "Peak surplus;1"], "--subtract-channel"),
-        ("Energy", ["1"], "--unit"),
         ("Channel;kW", ["1;1", "2;1"], "--subtract-channel"),
         ("Channel;kW", ["import;4", "export;1", "solar;7"], "--ignore-channel"),
         ("Meter;kW", ["5,4E+17;1"], "rounded"),

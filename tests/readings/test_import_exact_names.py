@@ -13,6 +13,8 @@ from tests.readings.test_import_evidence import (
     import_tables,
 )
 
+REGISTER_FLAGS = "--register-totals --max-load-kw 100"
+
 
 @pytest.mark.parametrize(
     ("header", "rows", "flags", "expected"),
@@ -143,21 +145,27 @@ def test_an_inexact_unit_needs_the_flag(tmp_path, title, header):
 
 @pytest.mark.parametrize("loads", [[3, 2], [3, -2]])
 @pytest.mark.parametrize("index", [0, 5, 15])
-def test_a_jump_of_a_register_is_a_gap(tmp_path, loads, index):
+def test_a_jump_of_a_register_is_a_gap_above_the_maximum_load(tmp_path, loads, index):
     loads = np.repeat(loads, 8)
     totals = 5000 + np.cumsum([0, *loads])
     totals[index + 1 :] += 40_000
-    actual = import_loads(tmp_path, build_hours("kWh", totals), "--register-totals")
+    with pytest.raises(InputError, match=r"implies (4000.|39998) kW.*--max-load-kw"):
+        import_loads(tmp_path, build_hours("kWh", totals), "--register-totals")
+    actual = import_loads(tmp_path, build_hours("kWh", totals), REGISTER_FLAGS)
     assert actual == np.delete(loads, index).tolist()
 
 
 def test_jumps_of_different_sizes_are_gaps_and_are_reported(tmp_path):
     totals = np.cumsum([70, 9000, *[0, 2] * 4, 300, *[0] * 8, 1e6])
     assert (
-        import_loads(tmp_path, build_hours("kWh", totals), "--register-totals")
-        == [0, 2] * 4 + [0] * 8
+        import_loads(tmp_path, build_hours("kWh", totals), REGISTER_FLAGS) == [0, 2] * 4 + [0] * 8
     )
-    arguments = tmp_path / "export.csv", "-o", tmp_path / "other", *UTC.split(), "--register-totals"
+    arguments = (
+        tmp_path / "export.csv",
+        "-o",
+        tmp_path / "other",
+        *f"{UTC} {REGISTER_FLAGS}".split(),
+    )
     assert "3 intervals in which a register jumped" in run_import(*arguments)
 
 
@@ -165,8 +173,6 @@ def test_jumps_of_different_sizes_are_gaps_and_are_reported(tmp_path):
     "loads",
     [
         [1, 1, 500] * 6,
-        [1] * 9 + [500, 400, 1],
-        [1] * 9 + [40, 1],
         [60] * 9 + [500, 1],
         [0] * 9 + [10, 0],
     ],
@@ -181,6 +187,7 @@ def test_pulses_and_coarse_steps_of_a_register_are_load(tmp_path, loads):
     [
         ([1] * 9 + [60, 1], 60),
         ([1] * 9 + [500, 1], 600),
+        ([1] * 9 + [500, 400, 1], 600),
         ([0] * 9 + [1000, 0], 1000),
         ([1] * 9 + [40, 1], 20),
         ([1] * 9 + [9000, 9000, 1], 20),
@@ -190,3 +197,10 @@ def test_the_maximum_load_separates_pulses_from_jumps(tmp_path, changes, max_loa
     text = build_hours("kWh", 5000 + np.cumsum([0, *changes]))
     loads = import_loads(tmp_path, text, f"--register-totals --max-load-kw {max_load_kw}")
     assert loads == [change for change in changes if change <= max_load_kw]
+
+
+@pytest.mark.parametrize("peaks", [[40], [500], [500, 400], [9000, 9000]])
+def test_a_peak_that_may_be_a_meter_swap_needs_the_maximum_load(tmp_path, peaks):
+    text = build_hours("kWh", 5000 + np.cumsum([0, *[1] * 9, *peaks, 1]))
+    with pytest.raises(InputError, match="real peak or a meter swap; pass --max-load-kw"):
+        import_loads(tmp_path, text, "--register-totals")

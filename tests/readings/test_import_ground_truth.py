@@ -5,7 +5,7 @@ import pyarrow.parquet as parquet
 import pytest
 
 from meshfl.errors import InputError
-from tests.readings.exports import UTC, run_import
+from tests.readings.exports import UTC, run_import_in_kilowatts
 from tests.readings.named_exports import TIMES, generate_cases
 from tests.readings.test_import_evidence import (
     build_hours,
@@ -21,7 +21,9 @@ def check_import(directory, case, flags):
     paths = [directory / f"{index}.csv" for index in range(len(case.files))]
     for path, text in zip(paths, case.files, strict=True):
         path.write_text(text, "utf-8")
-    run_import(*paths, "--output", directory / "fleet", "--overwrite", *UTC.split(), *flags)
+    run_import_in_kilowatts(
+        *paths, "--output", directory / "fleet", "--overwrite", *UTC.split(), *flags
+    )
     table = parquet.read_table(directory / "fleet/readings.parquet")
     device_ids = np.array(table["device_id"].to_pylist())
     assert set(device_ids) == set(case.expected)

@@ -284,7 +284,6 @@ def test_codes_of_a_meter_or_a_tariff_change_nothing(tmp_path):
         (build_hours("kW,,Feed-in", ["3,,"]), "Feed-in", "--direction"),
         ("-kW\n" + build_hours("Value", [3]), "-kW", "--unit"),
         ("A\n" + build_hours("Value", [3]), "'A'", "--unit"),
-        ("Energy\n" + build_table("Value", [(0, 3), (15, 2)]), "names energy", "--unit"),
     ],
 )
 def test_a_statement_outside_a_sentence_needs_a_flag(tmp_path, text, quoted, flag):

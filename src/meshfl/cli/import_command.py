@@ -91,6 +91,9 @@ def run_import(
     day_first: Annotated[
         bool | None, Option("--day-first/--month-first", help="How to read 01/02/2025.")
     ] = None,
+    year_first: Annotated[
+        bool, Option("--year-first", help="Read 25-01-13 as 13 January 2025.")
+    ] = False,
     decimal: Annotated[DecimalMark | None, Option(help="Decimal mark of the readings.")] = None,
     interval_label: Annotated[
         IntervalLabel | None, Option(help="Which end of its interval a time labels.")
@@ -125,6 +128,8 @@ def run_import(
         raise InputError(
             f"--max-load-kw must be positive and needs --register-totals, got {max_load_kw}"
         )
+    if year_first and day_first is not None:
+        raise InputError("--year-first excludes --day-first and --month-first")
     options = ImportOptions(
         device_column=device_column,
         timestamp_column=timestamp_column,
@@ -152,6 +157,7 @@ def run_import(
         sheets=tuple(sheet or ()),
         has_meter_sheets=meter_sheets,
         day_first=day_first,
+        year_first=year_first,
         decimal_mark=decimal,
         interval_label=interval_label,
         interval_minutes=interval_minutes,

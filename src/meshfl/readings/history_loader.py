@@ -1,7 +1,7 @@
 """Reads the histories of a source, and finds the files that must be read again.
 
-For example, a file is read again once its size or time has changed, and a file with rows in the
-future is read again once the clock has moved.
+For example, a file is read again once its size or time has changed or it is gone, and a file with
+rows in the future is read again once the clock has moved.
 """
 
 import time
@@ -32,6 +32,7 @@ class HistoryLoader:
         return dict(zip(versions, histories, strict=True))
 
     def mark_unread(self, device_id: str) -> None:
+        """The device must have an empty history by now."""
         self._file_versions.pop(device_id, None)
 
     def _find_changed_files(self, device_ids: list[str]) -> dict[str, FileVersion]:
@@ -47,7 +48,7 @@ class HistoryLoader:
         return {
             name: new
             for name, new in zip(device_ids, source.read_file_versions(device_ids), strict=True)
-            if new and (new != self._file_versions.get(name) or name in expired)
+            if new != self._file_versions.get(name) or (new and name in expired)
         }
 
     def _load_series(self, device_ids: list[str], versions: dict[str, FileVersion]) -> list[Series]:

@@ -16,7 +16,7 @@ import numpy as np
 from meshfl.errors import InputError, MeshflError
 from meshfl.readings.averaging import Cadence
 from meshfl.readings.decoded_file import DECODED_PATH_VARIABLE
-from meshfl.readings.series import EMPTY_SERIES, Series
+from meshfl.readings.series import Series
 from meshfl.readings.sources import FileSource, ReadingSource, TolerantFileSource, open_source
 
 # Larger nodes parse files in their own process: they start sooner, and amortize PyArrow's memory.
@@ -47,7 +47,7 @@ class SubprocessFileSource(TolerantFileSource):
 
     def load_series(self, device_ids: Sequence[str], step_seconds: int) -> list[Series]:
         if not any(self.find_paths(device_ids)):
-            return [EMPTY_SERIES] * len(device_ids)
+            return super().load_series(device_ids, step_seconds)
         reply = self._run_child(list(device_ids), step_seconds)
         self.clear_errors(device_ids)
         self.errors.update(reply.file_errors)

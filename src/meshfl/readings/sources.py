@@ -44,7 +44,7 @@ class ReadingSource(Protocol):
 
 
 class FileSource:
-    """readings.parquet if it exists, otherwise the files under readings/."""
+    """A device's history is its file under readings/, or else its rows of readings.parquet."""
 
     # A file that raises one of these does not count for the time range.
     _ignored_errors: tuple[type[Exception], ...] = ()
@@ -68,18 +68,19 @@ class FileSource:
         self._directory = fleet_path / "readings"
 
     def list_paths(self) -> list[Path]:
-        if self._fleet_file.exists():
-            return [self._fleet_file]
         names = chain.from_iterable(self._list_file_names().values())
-        return [self._directory / name for name in sorted(names)]
+        return [*self._list_fleet_file(), *(self._directory / name for name in sorted(names))]
+
+    def _list_fleet_file(self) -> tuple[Path, ...]:
+        return (self._fleet_file,) if self._fleet_file.exists() else ()
 
     def find_paths(self, device_ids: Sequence[str]) -> list[tuple[Path, ...]]:
         """Return each device's files. Identifiers are matched against names, never made paths."""
-        if self._fleet_file.exists():
-            return [(self._fleet_file,)] * len(device_ids)
-        names = self._list_file_names()
+        names, shared_paths = self._list_file_names(), self._list_fleet_file()
+        if not names:
+            return [shared_paths] * len(device_ids)
         return [
-            tuple(self._directory / name for name in names.get(device_id, ()))
+            tuple(self._directory / name for name in names.get(device_id, ())) or shared_paths
             for device_id in resolve_identifiers(device_ids, names)
         ]
 
@@ -91,23 +92,31 @@ class FileSource:
     def infer_step_and_zone(self) -> tuple[int, str]:
         from meshfl.readings.time_survey import infer_step_and_zone
 
-        return infer_step_and_zone(self.list_paths())
+        return infer_step_and_zone(self._list_fleet_file() or self.list_paths())
 
     def find_time_range(self) -> tuple[int, int] | None:
+        paths = self.list_paths()
         with open_decoded_file(self._decoded_path, self._fleet_file) as decoded:
-            if decoded:
+            if decoded and len(paths) == 1:
                 return decoded.header.time_range
         from meshfl.readings.time_range import find_time_range
 
-        return find_time_range(self.list_paths(), self._ignored_errors)
+        return find_time_range(paths, self._ignored_errors)
 
     def load_series(self, device_ids: Sequence[str], step_seconds: int) -> list[Series]:
-        if self._fleet_file.exists():
-            return self._read_series((self._fleet_file,), device_ids, step_seconds)
-        return [
-            self._read_series(paths, [device_id], step_seconds)[0] if paths else EMPTY_SERIES
-            for device_id, paths in zip(device_ids, self.find_paths(device_ids), strict=True)
-        ]
+        groups: dict[tuple[Path, ...], list[str]] = {}
+        for device_id, paths in zip(device_ids, self.find_paths(device_ids), strict=True):
+            groups.setdefault(paths, []).append(device_id)
+        series = dict.fromkeys(groups.pop((), ()), EMPTY_SERIES)
+        for device_id in series:
+            self._set_cadence(device_id, None)
+            self.outliers.pop(device_id, None)
+        for paths, group in groups.items():
+            # Only readings.parquet holds several devices.
+            for names in [group] if paths == (self._fleet_file,) else ([name] for name in group):
+                histories = self._read_series(paths, names, step_seconds)
+                series.update(zip(names, histories, strict=True))
+        return [series[device_id] for device_id in device_ids]
 
     def _read_series(
         self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int

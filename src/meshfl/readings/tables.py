@@ -174,10 +174,12 @@ class TableFile:
     def _check_quotes(self, block: bytes) -> None:
         assert self.delimiter is not None
         if (line := find_unclosed_quote(block, self.delimiter, len(self.names))) is not None:
-            text = line.decode(errors="replace")
-            location = self._locate_line(lambda other: other.rstrip("\n") == text)
             problem = "opens a quote that encloses the following rows; close or remove the quote"
-            raise ContentError(location, f"the row ({text[:80]})", problem)
+            raise self.build_row_error(line.decode(errors="replace"), problem)
+
+    def build_row_error(self, line: str, problem: str) -> InputError:
+        location = self._locate_line(lambda other: other.rstrip("\n") == line)
+        return ContentError(location, f"the row ({line[:80]})", problem)
 
     def _find_malformed_row(self) -> tuple[str, str] | None:
         """Return the location and the text of the first row whose length cannot be fitted."""

@@ -1,7 +1,6 @@
 """Turns raw series into one sorted series of net load in kW per meter."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
 from functools import cache, cached_property
 
 import numpy as np
@@ -55,12 +54,15 @@ class Cleaner:
         self._groups: deque[dict[SeriesKey, RawSeries]] = deque()
         self._summaries: list[IntervalSummary] = []
         self._units_by_source: dict[str, set[Unit]] = defaultdict(set)
+        self._lacks_unit = False
 
     def build_meters(self) -> dict[str, Meter]:
         """Return the meters in the order of their identifiers."""
         for key in self._readings.list_keys():
             if isinstance(key.unit, Unit):
                 self._units_by_source[key.source].add(key.unit)
+            elif key.unit == MissingUnit.UNSTATED and not key.channel.is_ignored(self._options):
+                self._lacks_unit = True
         self._groups = self._group_series()
         converted: dict[SeriesKey, Meter] = {}
         while self._groups:
@@ -154,7 +156,7 @@ class Cleaner:
                 return np.full(len(series.values), options.interval_minutes * 60)
             return intervals.measure_lengths(key, is_end, lambda: self._fleet_interval)
 
-        unit = self._choose_unit(key, measure_lengths)
+        unit = self._choose_unit(key)
         loads = series.values * (_KILO_FACTORS[unit] * (options.scale or 1))
         if options.has_register_totals:
             localized = self._locator.locate_totals(key, series)
@@ -191,15 +193,13 @@ class Cleaner:
             )
 
     def _get_unit(self, key: SeriesKey) -> Unit | None:
-        """One --unit cannot be meant for the series of a file that states several."""
+        """--unit replaces a stated unit, unless a series lacks one or the file states several."""
         stated = key.unit if isinstance(key.unit, Unit) else None
-        if stated and len(self._units_by_source[key.source]) > 1:
+        if stated and (self._lacks_unit or len(self._units_by_source[key.source]) > 1):
             return stated
         return self._options.unit or stated
 
-    def _choose_unit(
-        self, key: SeriesKey, measure_lengths: Callable[[], NDArray[np.int64]]
-    ) -> Unit:
+    def _choose_unit(self, key: SeriesKey) -> Unit:
         unit = self._get_unit(key)
         if isinstance(key.unit, Unit) and key.unit != unit:
             self._readings.add_note(f"A file says {key.unit}, but --unit {unit} was applied.")
@@ -209,12 +209,8 @@ class Cleaner:
             return unit
         elif key.unit == MissingUnit.OTHER_QUANTITY:
             problem = "the values are not active power or energy; check --value-column"
-        # kWh per hour equal kW.
-        elif key.unit == MissingUnit.UNSTATED_ENERGY and (measure_lengths() != 3600).any():
-            problem = "a header or title names energy, but no unit"
         else:
-            self._readings.add_note("No unit is named, so kW was assumed; pass --unit otherwise.")
-            return Unit.KW
+            problem = "no header or title names the unit"
         raise InputError(f"{key.source}: {problem}; pass --unit with one of {', '.join(Unit)}")
 
     def _build_meter(self, device_id: str, parts: dict[SeriesKey, Meter]) -> Meter:
@@ -264,7 +260,7 @@ class Cleaner:
             if self._options.has_register_totals:
                 self._readings.add_note("Converted the increases of register totals to kW.")
                 meters[channel] = convert_totals(
-                    meters[channel], self._options.max_load_kw, self._readings
+                    device_id, meters[channel], self._options.max_load_kw, self._readings
                 )
         return net_channels(device_id, meters, self._options, self._readings)
 

@@ -42,6 +42,8 @@ class Export(NamedTuple):
     sheet_name: str = ""
     # False for a sheet that --sheet omits.
     is_selected: bool = True
+    # The sheet has cells of numbers with a fraction, which are written with a decimal point.
+    has_typed_fractions: bool = False
 
 
 def unpack_exports(path: Path, options: ImportOptions, readings: RawReadings) -> Iterator[Export]:
@@ -129,7 +131,11 @@ def _convert_sheets(export: Export, options: ImportOptions, path: Path) -> Itera
             table = Export(path, f"{export.display_name}, sheet {name!r}", name, len(names))
             if not options.has_meter_sheets:
                 table = table._replace(default_device_id=export.default_device_id, sheet_name=name)
-            yield table._replace(is_selected=name in (options.sheets or names))
+            cells = (cell for row in rows for cell in row if isinstance(cell, float))
+            yield table._replace(
+                is_selected=name in (options.sheets or names),
+                has_typed_fractions=not all(map(float.is_integer, cells)),
+            )
     except CalamineError as error:
         raise InputError(f"{export.display_name} is not a readable workbook: {error}") from None
 

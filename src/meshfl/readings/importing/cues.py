@@ -24,10 +24,11 @@ class Topic(Enum):
     # A column whose header has STATUS, or whose cell has MISSING, marks rows as missing.
     STATUS = auto()
     MISSING = auto()
-    # These contradict a subtraction, the default unit, and values per interval.
+    # These contradict a subtraction, and values per interval.
     IMPORT = auto()
-    ENERGY = auto()
     REGISTER = auto()
+    # Function words of a sentence, which can state a sign or a scale in any vocabulary.
+    STATEMENT = auto()
 
 
 def _match_field(pattern: str) -> str:
@@ -132,12 +133,16 @@ _WORDS = {
         r"\w*ausfall|outage|comm\w* (lost|loss)",
     ),
     Topic.IMPORT: (r"import\w*|consum\w+|\w*(bezug|verbrauch|verbruik)|afname|soutirage",),
-    Topic.ENERGY: (
-        r"\w*(energ|consum|conso|usage|volume|verbrauch|verbruik|f[oø]rbru[kg]|kulutus|arbeit)\w*",
-        r"zuzycie|spotreba|fogyasztas",
-    ),
     Topic.REGISTER: (
         r"\w*([ck]umul|(zae?hler|meter|maler)stand)\w*|register|counter|lifetime|index",
+    ),
+    Topic.STATEMENT: (
+        r"(to|into|towards?|from|an|ins|zu[mr]|nach|aus|vom|naar|aan|uit|vers|hacia|desde|verso)"
+        r" (the|a|an|our|your|d(as|en|ie|er|em)|het|de|l[ae]s?|el|il)",
+        r"(?<=[a-z]{2}ed )(to|into)(?= [^\W\d])|back|zurue?ck\w*",
+        r"must|should|needs?|(are|is|be|been|were|was) \w+(ed|en)|sind|muss|mue?ssen|werden|wurden",
+        r"zijn|moet(en)?|worden|sont|doi(t|vent)|deben?|sono|dev(e|ono)",
+        r"doubled?|halved|tripled?|twice|times (two|three|four|five|ten)",
     ),
 }
 _PATTERNS = {

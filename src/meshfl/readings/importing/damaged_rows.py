@@ -6,13 +6,17 @@ For example, of these lines only the first row and the row for 09:00 remain:
     2025-01-31 08:15,12025-01-31 09:00,13.5
     time,kW
 
-A row that is merely invalid is no damage. It stays, and the import refuses it with its line.
+No intact row is changed. A row that is merely invalid is no damage: it stays, and the import
+refuses it with its line. So it does with a short row that may be either cut or whole.
 """
 
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
+from functools import cache, cached_property
+from itertools import chain, pairwise
+from operator import gt, le
 from pathlib import Path
 
 import pyarrow as pa
@@ -21,13 +25,13 @@ import pyarrow.compute as compute
 from meshfl.readings.csv_lines import LINE_ENDINGS, read_line_blocks
 from meshfl.readings.damaged_lines import MAX_LISTED_LINES
 from meshfl.readings.importing.headers import ColumnSamples, sample_columns
+from meshfl.readings.importing.known_names import TIMESTAMP_NAMES, fold_name
+from meshfl.readings.importing.numbers import is_number
 from meshfl.readings.importing.records import RawReadings
 from meshfl.readings.importing.timestamps import is_date_like
 from meshfl.readings.quoted_cells import find_multiline_cells
 from meshfl.readings.tables import TableFile, split_line
 
-# In a file with a larger share of short rows, its writer omits their last cells.
-_MAX_SHORT_ROW_SHARE = 0.1
 # This many lines, within this many bytes, show the format of the file.
 _SAMPLE_LINES = 50
 _SAMPLE_BYTES = 1 << 16
@@ -39,10 +43,10 @@ _DIGITS_TO_ZERO = str.maketrans("123456789", "0" * 9)
 
 
 def scan_table(
-    table: TableFile, copy_path: Path, readings: RawReadings
+    table: TableFile, copy_path: Path, timestamp_column: str | None, readings: RawReadings
 ) -> tuple[TableFile, ColumnSamples]:
     """Return `table`, or an undamaged copy at `copy_path`, and the samples of its columns."""
-    if table.delimiter is None or (rows := _RowFormat(table)).time_index is None:
+    if table.delimiter is None or (rows := _RowFormat(table, timestamp_column)).time_index is None:
         return table, sample_columns(table)
     # One pass both samples an intact file and shows that it is intact.
     samples = ColumnSamples(len(table.names))
@@ -87,10 +91,20 @@ def _count_decimals(cell: str) -> int:
     return len(match[1]) if match else 0
 
 
+def _find_time_index(names: list[str], cells: list[str], given_name: str | None) -> int | None:
+    """Unix seconds count only under a header of times, since they resemble meter identifiers."""
+    pattern = re.escape(fold_name(given_name)) if given_name else "|".join(TIMESTAMP_NAMES)
+    for index, (name, cell) in enumerate(zip(names, cells, strict=False)):
+        is_time = is_date_like(cell) or re.fullmatch(r"1\d{9}(\d{3}|\.\d+)?", cell)
+        if is_time and re.fullmatch(pattern, fold_name(name)):
+            return index
+    return next((index for index, cell in enumerate(cells) if is_date_like(cell)), None)
+
+
 class _RowFormat:
     """The format of the first rows of a table."""
 
-    def __init__(self, table: TableFile) -> None:
+    def __init__(self, table: TableFile, timestamp_column: str | None) -> None:
         assert table.delimiter is not None
         self._table, self._delimiter = table, table.delimiter
         with table.path.open("rb") as file:
@@ -107,31 +121,19 @@ class _RowFormat:
         ]
         lengths = Counter(map(len, rows))
         self._length = max(lengths, key=lambda length: (lengths[length], -length), default=0)
-        self._has_whole_rows = lengths[self._length] >= (1 - _MAX_SHORT_ROW_SHARE) * len(rows)
+        self._max_length = max(self._length, len(table.names))
         rows = [cells for cells in rows if len(cells) == self._length]
         self._first_cells = {cells[0] for cells in rows}
-        decimal_counts = Counter(_count_decimals(cells[-1]) for cells in rows)
-        self._min_decimals = min(
-            (
-                n
-                for n, count in decimal_counts.items()
-                if len(rows) >= _MIN_FORMAT_ROWS and count > 1
-            ),
-            default=0,
-        )
-        self.time_index: int | None = None
-        self._time_shapes: list[str] = []
-        for index, cell in enumerate(rows[len(rows) // 2] if rows else []):
-            if is_date_like(cell) or re.fullmatch(r"1\d{9}(\d{3}|\.\d+)?", cell):
-                shapes = Counter(_mask_digits(cells[index]) for cells in rows)
-                usual = [shape for shape, count in shapes.most_common() if shape and count > 1]
-                self.time_index, self._time_shapes = index, usual or [_mask_digits(cell)]
-                cells = (
-                    split_line(line, table.delimiter)[index : index + 1]
-                    for line in self._head_lines
-                )
-                self._head_times = tuple(filter(None, map("".join, cells)))
-                break
+        self._ends_with_number = 2 * sum(is_number(cells[-1]) for cells in rows) > len(rows)
+        self._compare_decimals = cache(self._scan_decimals)
+        cells = rows[len(rows) // 2] if rows else []
+        self.time_index = index = _find_time_index(table.names, cells, timestamp_column)
+        if index is not None:
+            shapes = Counter(_mask_digits(row[index]) for row in rows)
+            usual = [shape for shape, count in shapes.most_common() if shape and count > 1]
+            self._time_shapes = usual or [_mask_digits(cells[index])]
+            head_rows = (split_line(line, table.delimiter) for line in self._head_lines)
+            self._head_times = {"".join(row[index : index + 1]) for row in head_rows} - {""}
 
     def parse_intact_block(self, content: bytes) -> list[pa.Array] | None:
         """Return the columns of `content`, or None if one of its lines may be damaged."""
@@ -140,10 +142,7 @@ class _RowFormat:
             not content.endswith(LINE_ENDINGS) and any(self.repair_lines(content))
         ):
             return None
-        try:
-            table = replace(self._table, names=[""] * self._length)
-            columns = table.parse_rows(content, range(self._length))
-        except pa.ArrowInvalid:
+        if (columns := self._parse_full_rows(content)) is None:
             return None
         times = columns[self.time_index]
         lengths = compute.binary_length(times)
@@ -151,6 +150,14 @@ class _RowFormat:
         others = times.filter(compute.invert(compute.is_in(lengths, usual_lengths))).unique()
         has_header = any(compute.ends_with(times, text).true_count for text in self._head_times)
         return None if has_header or any(map(self._is_joined_time, others.to_pylist())) else columns
+
+    def _parse_full_rows(self, content: bytes) -> list[pa.Array] | None:
+        """Return None if a row of `content` has another length than the first rows."""
+        try:
+            table = replace(self._table, names=[""] * self._length)
+            return table.parse_rows(content, range(self._length))
+        except pa.ArrowInvalid:
+            return None
 
     def repair_lines(self, content: bytes) -> Iterator[tuple[int, str]]:
         """Yield the index and the intact part of each damaged line."""
@@ -171,29 +178,83 @@ class _RowFormat:
         unpadded = re.sub(r"(?<![^,;\t|])([^\W\d][^,;\t|\0]*)\0+(?![^,;\t|])", r"\1", line)
         if "\0" in (unpadded if line.count(self._delimiter) == self._length - 1 else line):
             return self._find_last_row(line.rpartition("\0")[2])
-        for head_line in self._head_lines:
-            before, found, after = line.strip("\ufeff ").partition(head_line)
-            if found and not after and (not before or self._is_cut_row(before)):
-                return ""
         cells = split_line(line, self._delimiter)
         time = "".join(cells[self.time_index : self.time_index + 1])
-        if self._is_joined_time(time) or len(cells) > self._length:
+        is_joined = self._is_joined_time(time) or len(cells) > self._max_length
+        # A last column of text may hold the title.
+        if is_joined or self._ends_with_number or not self._is_time(time):
+            for head_line in self._head_lines:
+                before, found, after = line.strip("\ufeff ").partition(head_line)
+                if found and not after and (not before or self._is_cut_row(before)):
+                    return ""
+        if is_joined:
             last_row = self._find_last_row(line)
             prefix = line.removesuffix(last_row)
             if last_row and prefix and self._is_cut_row(prefix):
                 return last_row
-        is_short = len(cells) < self._length and (self._has_whole_rows or not is_terminated)
-        is_cut_number = not is_terminated and _count_decimals(cells[-1]) < self._min_decimals
-        is_cut_time = (
-            not is_terminated
-            and any(shape[:-1].startswith(_mask_digits(time)) for shape in self._time_shapes)
-            and _mask_digits(time) not in self._time_shapes
-        )
-        if (is_short or is_cut_time) and len(cells) <= self.time_index + 1:
-            return "" if self._is_cut_row(line) else line
-        if (is_short or is_cut_number) and re.fullmatch(r"[-+\d.,:e]+", cells[-1]):
+        if len(cells) >= self._length and is_terminated:
+            return line
+        if len(cells) <= self.time_index + 1:
+            is_whole_time = _mask_digits(time) in self._time_shapes
+            is_cut_time = any(s[:-1].startswith(_mask_digits(time)) for s in self._time_shapes)
+            is_short = len(cells) < self._length and not self._omits_last_cells
+            is_cut = is_short or (is_cut_time and not is_whole_time and not is_terminated)
+            return "" if is_cut and self._is_cut_row(line) else line
+        if re.fullmatch(r"[-+\d.,:e]+", cells[-1]) and self._is_last_cell_cut(line, is_terminated):
             return line.rpartition(self._delimiter)[0] if len(cells) > _MAX_ROLE_COLUMNS else ""
         return line
+
+    def _is_last_cell_cut(self, line: str, is_terminated: bool) -> bool:
+        """Decide for a short or unterminated `line`. Raise InputError if both are possible."""
+        *others, cell = split_line(line, self._delimiter)
+        is_short = len(others) + 1 < self._length and not self._omits_last_cells
+        if is_terminated and not is_short:
+            return False
+        if is_short and not is_terminated:
+            return True
+        count = _count_decimals(cell)
+        if not is_number(cell) or self._compare_decimals(len(others), gt, count, _MIN_FORMAT_ROWS):
+            return True
+        if is_short and not (count and self._compare_decimals(len(others), le, count, 1)):
+            raise self._table.build_row_error(
+                line,
+                f"has {len(others) + 1} of {self._length} cells, so its last number may be cut; "
+                "append the missing delimiters if it is whole, or else delete the line",
+            )
+        return False
+
+    def _scan_decimals(
+        self, index: int, compare: Callable[[int, int], bool], count: int, min_row_count: int
+    ) -> bool:
+        """Return whether `compare` holds between `count` and column `index` of every full row."""
+        row_count = 0
+        for block in read_line_blocks(self._table, self._table.data_offset):
+            for cells in self._split_rows(block.content):
+                if len(cells) >= max(self._length, index + 1) and is_number(cells[index]):
+                    if not compare(_count_decimals(cells[index]), count):
+                        return False
+                    row_count += 1
+        return row_count >= min_row_count
+
+    @cached_property
+    def _omits_last_cells(self) -> bool:
+        """A power loss cuts one line, so two short rows in sequence show the writer's format."""
+        blocks = read_line_blocks(self._table, self._table.data_offset)
+        uneven = (block for block in blocks if self._parse_full_rows(block.content) is None)
+        rows = chain.from_iterable(self._split_rows(block.content) for block in uneven)
+        return any(all(0 < len(cells) < self._length for cells in pair) for pair in pairwise(rows))
+
+    def _split_rows(self, content: bytes) -> Iterator[list[str]]:
+        """Yield the cells of each terminated line, or none unless it has a time and no NUL."""
+        assert self.time_index is not None
+        for line in content.decode().splitlines() if content.endswith(LINE_ENDINGS) else ():
+            cells = [] if "\0" in line else split_line(line, self._delimiter)
+            has_time = len(cells) > self.time_index and self._is_time(cells[self.time_index])
+            yield cells if has_time else []
+
+    def _is_time(self, cell: str) -> bool:
+        has_date = is_date_like(cell) and not cell.endswith(tuple(self._head_times))
+        return has_date or _mask_digits(cell) in self._time_shapes
 
     def _is_joined_time(self, cell: str) -> bool:
         """Return whether `cell` is a time that follows the start of another."""
@@ -221,7 +282,8 @@ class _RowFormat:
             has_time = _mask_digits(others[self.time_index - 1].strip('" ')) in self._time_shapes
             starts = [cell for cell in self._first_cells if has_time and first.endswith(cell)]
             # After a cut number, "17" may also be the meter "7".
-            starts = [first] if first in starts else starts
+            is_whole = first in starts or line.count(self._delimiter) < self._length
+            starts = [cell for cell in starts if cell == first] if is_whole else starts
         else:
             shapes = [shape for shape in self._time_shapes if _mask_digits(first).endswith(shape)]
             starts = [first[-len(shape) :] for shape in shapes]

@@ -79,12 +79,8 @@ class IntervalLocator:
 
     def _move_closing_midnights(self, key: SeriesKey, series: RawSeries) -> RawSeries:
         """Read 00:00 as 24:00 where it follows 23:30 and 23:45 of the same date."""
-        steps = np.diff(series.seconds)
-        is_closing = (steps[:-1] > 0) & (steps[1:] == steps[:-1] - DAY_SECONDS) & (steps[1:] < 0)
-        rows = np.flatnonzero(is_closing) + 2
-        rows = rows[series.seconds[rows] % DAY_SECONDS == 0]
-        # If 00:15 of that date comes next, the file repeats the day.
-        rows = rows[np.append(steps, 0)[rows] != steps[rows - 2]]
+        order = np.arange(len(series.seconds))[:: -1 if series.is_newest_first else 1]
+        rows = order[_find_closing_midnights(series.seconds[order])]
         if not len(rows) or self._options.interval_label == IntervalLabel.START:
             return series
         if key.label == IntervalLabel.START:
@@ -122,6 +118,17 @@ class IntervalLocator:
             f"{problem}; pass the zone of the file's clock, such as --clock-zone UTC, or "
             f"--clock-zone {self._zone} to confirm it"
         )
+
+
+def _find_closing_midnights(seconds: NDArray[np.int64]) -> NDArray[np.intp]:
+    """Return the rows at 00:00 after a later time of their date, if most continue its steps."""
+    steps = np.diff(seconds, prepend=seconds[:1])
+    is_midnight = seconds % DAY_SECONDS == 0
+    rows = np.flatnonzero(is_midnight & (steps < 0) & (steps > -DAY_SECONDS))
+    # If 00:15 of that date comes next, the file repeats the day.
+    rows = rows[np.append(steps, 0)[rows + 1] != steps[rows] + DAY_SECONDS]
+    run_count = np.count_nonzero(steps[rows - 1] == steps[rows] + DAY_SECONDS)
+    return np.asarray(rows if 2 * run_count >= np.count_nonzero(is_midnight) else rows[:0])
 
 
 def _round_inclusive_ends(

@@ -65,7 +65,7 @@ class Localizer:
 
 def _find_second_occurrences(series: RawSeries, rows: NDArray[np.intp]) -> NDArray[np.bool_]:
     is_second = np.zeros(len(series.seconds), np.bool_)
-    if len(rows) and np.sign(np.diff(series.seconds)).sum() < 0:
+    if len(rows) and series.is_newest_first:
         rows = rows[::-1]
     for _, indexes in group_indexes(series.seconds[rows] // DAY_SECONDS):
         hour = rows[indexes]

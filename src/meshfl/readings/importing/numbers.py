@@ -23,6 +23,9 @@ _PATTERNS = {
     mark: _TEMPLATE.replace("GROUP", _GROUP_SEPARATORS[mark]).replace("MARK", character)
     for mark, character in ((DecimalMark.POINT, r"\."), (DecimalMark.COMMA, ","))
 }
+_WHOLE_NUMBER = r"^[+-]?[1-9]\d*$"
+# None stands for Parquet. A tab or a bar implies no mark.
+_MARKS_BY_DELIMITER = {",": DecimalMark.POINT, None: DecimalMark.POINT, ";": DecimalMark.COMMA}
 
 
 def is_number(cell: str) -> bool:
@@ -32,7 +35,15 @@ def is_number(cell: str) -> bool:
 class NumberParser:
     """Parses the value columns of one file, which share one decimal mark."""
 
-    def __init__(self, table: TableFile, columns: list[int], mark: DecimalMark | None) -> None:
+    def __init__(
+        self,
+        table: TableFile,
+        columns: list[int],
+        mark: DecimalMark | None,
+        *,
+        has_typed_fractions: bool,
+    ) -> None:
+        self._has_typed_fractions = has_typed_fractions
         self._table = table
         self._columns = columns
         self._given_mark = mark
@@ -68,7 +79,7 @@ class NumberParser:
     @cached_property
     def _detected_mark(self) -> DecimalMark:
         """Scan up to the first chunk with a value, such as 0,5, that only one mark can explain."""
-        example = None
+        example, has_whole_numbers = None, False
         for text in self._scan_text():
             point_count, comma_count = (
                 compute.match_substring_regex(text, _PATTERNS[mark]).true_count
@@ -78,11 +89,13 @@ class NumberParser:
                 return DecimalMark.POINT if point_count > comma_count else DecimalMark.COMMA
             if (index := find_mismatch(text, r"^[^.,]*$|[a-z]")) is not None:
                 example = text[index].as_py()
-        # The delimiter's convention decides, unless the values contradict it.
-        if example is None or ("." in example and self._table.delimiter != ";"):
+            has_whole_numbers |= bool(compute.match_substring_regex(text, _WHOLE_NUMBER).true_count)
+        if example is None or (self._has_typed_fractions and "." in example):
             return DecimalMark.POINT
-        if "," in example and self._table.delimiter == ";":
-            return DecimalMark.COMMA
+        # A fixed format of three decimals has no whole numbers, whereas 987 may precede 1.287.
+        mark = DecimalMark.POINT if "." in example else DecimalMark.COMMA
+        if mark == _MARKS_BY_DELIMITER.get(self._table.delimiter) and not has_whole_numbers:
+            return mark
         raise self._table.build_value_error(
             example,
             "may have a decimal mark or a thousands separator; "

@@ -74,7 +74,7 @@ class ImportOptions:
     scale: float | None = None
     scale_column: str | None = None
     has_register_totals: bool | None = None
-    # A register's change above this load is a jump. None detects jumps from the other changes.
+    # A register's change above this load is a jump. None refuses a possible jump.
     max_load_kw: float | None = None
     # The fleet's zone, and the zone of timestamps without an offset where that differs.
     time_zone: str | None = None
@@ -85,6 +85,8 @@ class ImportOptions:
     sheets: tuple[str, ...] = ()
     has_meter_sheets: bool = False
     day_first: bool | None = None
+    # A date such as 25-01-13 starts with its year.
+    year_first: bool = False
     decimal_mark: DecimalMark | None = None
     interval_label: IntervalLabel | None = None
     interval_minutes: int | None = None

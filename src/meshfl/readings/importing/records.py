@@ -31,8 +31,6 @@ class MissingUnit(Enum):
     """Why a series has no `Unit`."""
 
     UNSTATED = auto()
-    # The header names energy, but no unit.
-    UNSTATED_ENERGY = auto()
     # The stated unit or quantity is not active power or energy.
     OTHER_QUANTITY = auto()
 
@@ -91,6 +89,10 @@ class RawSeries(NamedTuple):
     seconds: NDArray[np.int64]
     clocks: NDArray[np.int8]
     values: NDArray[np.float64]
+
+    @property
+    def is_newest_first(self) -> bool:
+        return bool(np.sign(np.diff(self.seconds)).sum() < 0)
 
     def select_rows(self, is_kept: NDArray[np.bool_]) -> "RawSeries":
         return RawSeries(self.seconds[is_kept], self.clocks[is_kept], self.values[is_kept])

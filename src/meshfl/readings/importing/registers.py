@@ -3,8 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.errors import InputError
 from meshfl.readings.importing.records import Meter, RawReadings
 from meshfl.readings.series import DAY_SECONDS, measure_interval
+from meshfl.readings.time_zones import format_timestamp
 
 # Load falls about as often as it rises. A register falls only at a reset, which may be daily.
 _MIN_RISES_PER_FALL = 8
@@ -24,10 +26,9 @@ _MIN_DRIFT_SHARE = 0.25
 _MIN_REPEATED_FALLS = 3
 # A net register was reset if it falls by this many times the 90% quantile of those falls.
 _MIN_RESET_FALLS = 10
-# An isolated change is a jump, as at a meter swap, if its load exceeds both this many times every
-# other load and this power. A register has at most this many jumps, or this share of its changes.
+# A change may be a jump, as at a meter swap, if its load exceeds this many times every other load.
+# A register has at most this many jumps, or this share of its changes.
 _MIN_JUMP_RATIO = 10
-_MIN_JUMP_KW = 50
 _MAX_JUMP_COUNT = 3
 _MAX_JUMP_SHARE = 0.001
 # Energy over a longer gap than this, or than the meter's interval, has no known time.
@@ -105,18 +106,23 @@ def _find_discontinuities(values: NDArray[np.float64]) -> NDArray[np.bool_]:
     return is_discontinuity
 
 
-def _find_jumps(sizes: NDArray[np.float64]) -> NDArray[np.bool_]:
-    """Return the few isolated `sizes`, in kW, that are out of scale with all others."""
-    max_count = min(max(_MAX_JUMP_COUNT, int(_MAX_JUMP_SHARE * len(sizes))), len(sizes) // 2)
-    largest = np.sort(sizes)[::-1][: max_count + 1]
-    is_step = largest[:-1] > np.maximum(_MIN_JUMP_RATIO * largest[1:], _MIN_JUMP_KW)
-    is_large = sizes >= largest[:-1][is_step].min(initial=np.inf)
-    # Load of a similar size in an adjacent interval shows that the meter can measure it.
-    padded = np.pad(sizes, 1)
-    return np.asarray(is_large & (sizes > _MIN_JUMP_RATIO * np.maximum(padded[:-2], padded[2:])))
+def _refuse_possible_jumps(device_id: str, sizes: Meter) -> None:
+    """A meter swap and a pulse of load give equal totals, so only the user can tell them apart."""
+    rows = np.argsort(-sizes.loads)[: np.count_nonzero(sizes.loads)]
+    max_count = min(max(_MAX_JUMP_COUNT, int(_MAX_JUMP_SHARE * len(sizes.loads))), len(rows) // 2)
+    largest = sizes.loads[rows[: max_count + 1]]
+    if len(steps := np.flatnonzero(largest[:-1] > _MIN_JUMP_RATIO * largest[1:])):
+        raise InputError(
+            f"the register of meter {device_id!r} implies {largest[0]:g} kW at "
+            f"{format_timestamp(sizes.timestamps[rows[0]])}, but otherwise at most "
+            f"{largest[steps[-1] + 1]:g} kW, which is a real peak or a meter swap; pass "
+            "--max-load-kw with the highest possible load, above which a change is a gap"
+        )
 
 
-def convert_totals(totals: Meter, max_load_kw: float | None, readings: RawReadings) -> Meter:
+def convert_totals(
+    device_id: str, totals: Meter, max_load_kw: float | None, readings: RawReadings
+) -> Meter:
     """Return the mean kW from each of the sorted, distinct `totals` in kWh until the next one."""
     timestamps, values = totals
     spans, changes = np.diff(timestamps), np.diff(values)
@@ -126,7 +132,9 @@ def convert_totals(totals: Meter, max_load_kw: float | None, readings: RawReadin
     readings.counts["increases of a register over a gap, left as gaps"] += int(is_gap.sum())
     loads = changes * 3600 / spans
     sizes = np.where(is_reset | is_gap, 0, np.abs(loads))
-    is_jump = _find_jumps(sizes) if max_load_kw is None else sizes > max_load_kw
+    if max_load_kw is None:
+        _refuse_possible_jumps(device_id, Meter(timestamps[:-1], sizes))
+    is_jump = sizes > (max_load_kw or np.inf)
     finding = "intervals in which a register jumped, left as gaps (--max-load-kw)"
     readings.counts[finding] += int(is_jump.sum())
     is_kept = ~(is_reset | is_gap | is_jump)

@@ -50,6 +50,11 @@ def _pair_fields(lines: list[str]) -> list[str]:
     ]
 
 
+def _is_unknown_sentence(line: str) -> bool:
+    """A sentence with a cue of another topic is checked for that one."""
+    return has_cue(line, Topic.STATEMENT) and not has_cue(line, *_TOPICS)
+
+
 class RemarkChecker:
     """`keys` are the table's series. `zone` is that of its times, or None if it needs no check."""
 
@@ -75,6 +80,7 @@ class RemarkChecker:
             or self._are_subtracted == {True},
             Topic.UNIT: bool(options.unit),
             Topic.SCALE: options.has_scale,
+            Topic.STATEMENT: bool(options.direction) or self._has_export_flag or options.has_scale,
             Topic.CLOCK: zone is None,
             Topic.LABEL: bool(options.interval_label) or layout.times.label == IntervalLabel.END,
         }
@@ -111,6 +117,11 @@ class RemarkChecker:
                     f"the file says {line[:200]!r}, which may bear on the {topic.name.lower()}"
                 )
                 self._refusals.add_problem(problem, self._build_advice(topic))
+        if topics == _TOPICS and not self._decided[Topic.STATEMENT] and _is_unknown_sentence(line):
+            self._refusals.add_problem(
+                f"the file says {line[:200]!r}, which may bear on the sign or the scale",
+                f"{self._build_advice(Topic.SIGN)}, or --scale with a factor",
+            )
 
     def _check_import_title(self, line: str) -> None:
         """A flag applies to every file, so it may be meant for another file than this one."""
@@ -179,7 +190,7 @@ class RemarkChecker:
 
     def _bears_on(self, text: str, topic: Topic) -> bool:
         """Return whether `text` has a cue, apart from a repetition of the unit or zone in use."""
-        # A symbol such as "A" is too common for the word list, and matters only if kW is assumed.
+        # A symbol such as "A" is too common for the word list, and matters only without a unit.
         if topic == Topic.UNIT and not self._units and find_unit(text):
             return True
         if not has_cue(text, topic) or is_neutral_statement(text):

@@ -27,7 +27,7 @@ class RowTimeParser:
         self._table = table = layout.table
         self._times = times = layout.times
         self._options = options
-        self._parser = TimestampParser(table, times.timestamp, options.day_first, readings)
+        self._parser = TimestampParser(table, times.timestamp, options, readings)
         self._utc_offset = None if options.clock_zone else _find_stated_offset(layout, readings)
         self._has_local_times = False
 

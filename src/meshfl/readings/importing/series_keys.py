@@ -183,6 +183,4 @@ class KeyBuilder:
         seconds = max((entry.unit_seconds or 0 for entry in stated.values()), default=0)
         if unit := next((entry.unit for entry in stated.values()), None):
             return unit, seconds or None
-        labels = [column_name, *names, *self._layout.title_lines]
-        names_energy = any(has_cue(text, Topic.ENERGY) for text in labels)
-        return (MissingUnit.UNSTATED_ENERGY if names_energy else MissingUnit.UNSTATED), None
+        return MissingUnit.UNSTATED, None

@@ -1,5 +1,6 @@
 """Reads a table of any layout into RawReadings."""
 
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -38,13 +39,19 @@ class TableReader:
         self._options = options
         self._readings = readings
         table, title_lines = open_export(export, options)
-        table, samples = scan_table(table, scratch_path, readings)
+        table, samples = scan_table(table, scratch_path, options.timestamp_column, readings)
         self._table = table
         self._layout = layout = detect_layout(table, title_lines, samples, options)
         self._times = RowTimeParser(layout, options, readings)
-        self._numbers = NumberParser(table, layout.values.indexes, options.decimal_mark)
+        create_parser = partial(
+            NumberParser,
+            table,
+            mark=options.decimal_mark,
+            has_typed_fractions=export.has_typed_fractions,
+        )
+        self._numbers = create_parser(layout.values.indexes)
         scale_columns = [] if layout.scale is None else [layout.scale]
-        self._factors = NumberParser(table, scale_columns, options.decimal_mark)
+        self._factors = create_parser(scale_columns)
         self._offsets = np.array(list((layout.times.offsets or {0: 0}).values()))
         self._refusals = Refusals(table.display_name, options)
         self._key_builder = KeyBuilder(layout, export.default_device_id, options, self._refusals)
@@ -168,16 +175,11 @@ class TableReader:
         ]
 
     def _remove_placeholders(self, days: NDArray[np.float64]) -> NDArray[np.float64]:
-        """Blank the zeros of a mostly empty day, and a zero at either end that adjoins a gap."""
-        is_empty, is_zero = np.isnan(days), days == 0
-        is_placeholder = is_zero & (is_empty | is_zero).all(axis=1, keepdims=True)
-        is_placeholder &= is_empty.mean(axis=1, keepdims=True) > 0.5
-        order = self._offsets.argsort()
-        for column, neighbor in (order[:2], order[:-3:-1]):
-            is_only_zero = is_zero[:, column] & (is_zero.sum(axis=1) == 1)
-            is_placeholder[:, column] |= is_only_zero & is_empty[:, neighbor]
+        """Blank a zero in the last column of an otherwise empty day, as some exports write it."""
+        is_placeholder = (days == 0) & (self._offsets == self._offsets.max())
+        is_placeholder &= np.isfinite(days).sum(axis=1, keepdims=True) == 1
         count = int(is_placeholder.sum())
-        self._readings.counts["placeholder zeros beside empty cells, left as gaps"] += count
+        self._readings.counts["placeholder zeros at the end of an empty day, left as gaps"] += count
         self._readings.counts[EMPTY_VALUES] -= count
         return np.where(is_placeholder, np.nan, days)
 

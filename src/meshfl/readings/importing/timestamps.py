@@ -1,9 +1,11 @@
 """Dates and times as exports spell them."""
 
 import re
+from collections.abc import Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone
 from functools import cached_property, lru_cache, partial
+from itertools import chain
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +13,7 @@ import pyarrow.compute as compute
 from numpy.typing import NDArray
 
 from meshfl.readings.cells import NO_TIMESTAMP, cast_instants, encode_text
+from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.records import Clock, RawReadings
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.tables import TableFile
@@ -88,11 +91,11 @@ class TimestampParser:
     """Parses the timestamp column of one file, whose dates share one order of day and month."""
 
     def __init__(
-        self, table: TableFile, column: int, day_first: bool | None, readings: RawReadings
+        self, table: TableFile, column: int, options: ImportOptions, readings: RawReadings
     ) -> None:
         self._table = table
         self._column = column
-        self._day_first = day_first
+        self._day_first, self._year_first = options.day_first, options.year_first
         self._readings = readings
         self._has_hyphenated_periods = False
         self._parse_cached = lru_cache(1 << 18)(self._parse_text)
@@ -140,7 +143,7 @@ class TimestampParser:
             raise self._table.build_value_error(
                 text,
                 "is not a valid date and time; correct it, or pass --timestamp-column, "
-                "--day-first or --month-first",
+                "--day-first, --month-first or --year-first",
             )
         if time == DAY_SECONDS and match["time"].startswith("24"):
             self.end_of_day_example = self.end_of_day_example or text
@@ -163,24 +166,50 @@ class TimestampParser:
             serial = _parse_serial_number(text)
             return serial[0] if serial else _parse_date(text)
         first, separator, second, year = match.groups()
+        if len(year) == 2 and self._year_first:
+            return _parse_date_fields(first, second, year)
         day_first = self._day_first
         if day_first is None:
+            if len(year) == 2 and not self._has_year_last:
+                raise self._table.build_value_error(
+                    match.string,
+                    "may start with the day, the month or the year; pass --day-first, "
+                    "--month-first or --year-first",
+                )
             day_first = separator == "." or int(first) == int(second) or self._detected_day_first
         day, month = (first, second) if day_first else (second, first)
-        century = "" if len(year) == 4 else "19" if int(year) >= 70 else "20"
-        return _parse_date(f"{century}{year}-{month}-{day}")
+        return _parse_date_fields(year, month, day)
+
+    def _scan_dates(self) -> Iterator[list[re.Match[str]]]:
+        """Yield for each chunk the matches of the dates that do not start with four digits."""
+        for (column,) in self._table.read_chunks([self._column]):
+            yield list(filter(None, map(_YEAR_LAST_PATTERN.match, encode_text(column)[0])))
+
+    @cached_property
+    def _has_year_last(self) -> bool:
+        """Return whether the dates rule out a leading year of two digits.
+
+        They do if one would be invalid, or if the readings would then span more years than days.
+        """
+        dates: set[tuple[str, str, str]] = set()
+        for matches in self._scan_dates():
+            dates.update((match[1], match[3], match[4]) for match in matches if len(match[4]) == 2)
+            if len({date[0] for date in dates}) > len({date[2] for date in dates}) or any(
+                len(date[0]) < 2 or _parse_date_fields(*date) is None for date in dates
+            ):
+                return True
+        return all(first == last for first, _, last in dates)
 
     @cached_property
     def _detected_day_first(self) -> bool:
         """Scan up to the first date with a field above 12."""
         example = None
-        for (column,) in self._table.read_chunks([self._column]):
-            for match in filter(None, map(_YEAR_LAST_PATTERN.match, encode_text(column)[0])):
-                first, second = int(match[1]), int(match[3])
-                if max(first, second) > 12:
-                    return first > 12
-                if first != second:
-                    example = example or match.string
+        for match in chain.from_iterable(self._scan_dates()):
+            first, second = int(match[1]), int(match[3])
+            if max(first, second) > 12:
+                return first > 12
+            if first != second:
+                example = example or match.string
         raise self._table.build_value_error(
             example, "may start with the day or with the month; pass --day-first or --month-first"
         )
@@ -212,6 +241,11 @@ def _parse_date(text: str) -> int | None:
             date = datetime.strptime(" ".join(fields), date_format)
             return int(date.replace(tzinfo=UTC).timestamp())
     return None
+
+
+def _parse_date_fields(year: str, month: str, day: str) -> int | None:
+    century = "" if len(year) == 4 else "19" if int(year) >= 70 else "20"
+    return _parse_date(f"{century}{year:0>2}-{month}-{day}")
 
 
 def _parse_serial_number(text: str) -> tuple[int, Clock] | None:

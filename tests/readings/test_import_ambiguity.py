@@ -1,0 +1,124 @@
+"""A file that allows two readings is refused with the flag for each, and no intact row changes."""
+
+import pytest
+
+from meshfl.errors import InputError
+from tests.readings.exports import UTC, build_rows, import_csv, run_import
+from tests.readings.test_import_evidence import (
+    START,
+    build_hours,
+    build_table,
+    import_loads,
+    import_tables,
+)
+
+
+@pytest.mark.parametrize("title", ["", "Energy\n"])
+@pytest.mark.parametrize("header", ["Value", "Power", "Energy", "Meter 1,Meter 2"])
+def test_a_file_without_a_unit_is_refused(tmp_path, header, title):
+    row = ",".join("3" for _ in header.split(","))
+    (tmp_path / "a.csv").write_text(title + build_hours(header, [row]))
+    with pytest.raises(InputError, match="names the unit; pass --unit"):
+        run_import(tmp_path / "a.csv", "--output", tmp_path / "fleet", *UTC.split())
+
+
+def test_the_unit_for_one_file_leaves_the_stated_unit_of_another(tmp_path):
+    texts = [build_hours("Meter,Value", ["a,3"]), build_hours("Meter,MW", ["b,2"])]
+    assert import_tables(tmp_path, texts, "--unit W") == [0.003, 2000]
+
+
+@pytest.mark.parametrize(
+    ("delimiter", "cells"),
+    [(";", ["987", "1,287"]), (",", ["987", "1.287"]), ("\t", ["1.987", "1.287"])],
+)
+def test_a_possible_thousands_separator_needs_the_flag(tmp_path, delimiter, cells):
+    text = build_hours("kW", ["{}"] * 2).replace(",", delimiter).format(*cells)
+    with pytest.raises(InputError, match="--decimal"):
+        import_loads(tmp_path, text)
+    mark = "point" if "," in cells[1] else "comma"
+    assert import_loads(tmp_path, text, f"--decimal {mark}")[1] == 1287
+
+
+@pytest.mark.parametrize("separator", "-/.")
+@pytest.mark.parametrize(
+    ("dates", "flag"),
+    [
+        (["24-02-20", "24-02-21"], "--year-first"),
+        (["24-02-20"], "--year-first"),
+        (["20-02-24"], "--day-first"),
+        (["20-02-24", "21-02-24"], ""),
+    ],
+)
+def test_a_year_of_two_digits_is_last_only_by_evidence(tmp_path, dates, flag, separator):
+    text = "Time,kW\n" + "".join(f"{date.replace('-', separator)} 00:00,3\n" for date in dates)
+    if flag:
+        with pytest.raises(InputError, match=flag):
+            import_csv(tmp_path, text, UTC)
+    rows = import_csv(tmp_path, text, f"{UTC} {flag}")
+    assert rows == build_rows("export", START, 1440, [3] * len(dates))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_closing_midnight_ends_its_date_in_either_order_and_after_a_gap(tmp_path, order):
+    loads = [None if index == 46 else index % 5 for index in range(72)]
+    lines = [
+        f"2024-02-{20 + index // 24},{(index + 1) % 24:02}:00,{load}\n"
+        for index, load in enumerate(loads)
+        if load is not None
+    ]
+    rows = import_csv(tmp_path, "Date,End time,kW\n" + "".join(lines[::order]), UTC)
+    assert rows == build_rows("export", START, 60, loads)
+
+
+@pytest.mark.parametrize(
+    ("title", "flag", "load"),
+    [
+        ("Energy supplied to the utility", "--direction export", -3),
+        ("Readings must be doubled", "--scale 2", 6),
+        ("Strom an den Versorger", "--direction export", -3),
+        ("Power given back", "--direction export", -3),
+        ("Readings from the main building", "--direction import", 3),
+    ],
+)
+def test_a_title_that_is_a_sentence_needs_a_flag(tmp_path, title, flag, load):
+    text = f"{title}\n{build_hours('kW', [3])}"
+    with pytest.raises(InputError, match=f"{title}.*{flag.split()[0]}"):
+        import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, flag) == [load]
+
+
+@pytest.mark.xfail(strict=True, reason="an unlisted noun cannot be told from the name of a site")
+def test_a_title_with_an_unlisted_noun_for_export_needs_a_flag(tmp_path):
+    with pytest.raises(InputError, match="--direction"):
+        import_loads(tmp_path, f"Rückfluss\n{build_hours('kW', [3])}")
+
+
+def test_long_numeric_identifiers_stay_whole(tmp_path):
+    names = ["1234567890", "21234567890", "551234567891"]
+    lines = [f"{name},2024-02-20 0{hour}:00,3\n" for name in names for hour in range(9)]
+    rows = import_csv(tmp_path, "Meter,Time,kW\n" + "".join(lines), UTC)
+    assert rows == [row for name in names for row in build_rows(name, START, 60, [3] * 9)]
+
+
+def test_rows_that_omit_their_last_cell_late_in_the_file_are_whole(tmp_path):
+    text = build_hours("F1 (kW),F2 (kW)", ["3,4"] * 90 + ["3"] * 2)
+    assert import_loads(tmp_path, text) == [3] * 92 + [4] * 90
+
+
+def test_a_lone_short_row_counts_only_if_its_last_number_is_whole(tmp_path):
+    def build_text(cell):
+        return build_hours("F1 (kW),F2 (kW)", ["3.25,4", "3,4"] * 9 + [cell, "3,4"])
+
+    assert import_loads(tmp_path, build_text("7.25"))[18] == 7.25
+    with pytest.raises(InputError, match=r"line 20: .*may be cut"):
+        import_loads(tmp_path, build_text("7.2"))
+
+
+def test_a_last_line_without_a_line_break_is_compared_with_the_whole_file(tmp_path):
+    loads = [3.25] * 90 + [4, 2.5, 5]
+    assert import_loads(tmp_path, build_hours("kW", loads).rstrip()) == loads
+
+
+def test_rows_that_end_with_the_title_survive_a_damaged_line(tmp_path):
+    table = build_table("kW,Site", [(60 * hour, "3,Werk Nord") for hour in range(9)])
+    assert import_loads(tmp_path, f"Werk Nord\n{table}\0\0\0\n") == [3] * 9
