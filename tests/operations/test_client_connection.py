@@ -43,3 +43,11 @@ def test_a_post_that_timed_out_is_not_delivered_later(listener):
         while chunk := connection.recv(len(body)):
             received += chunk
     assert len(received) < len(body)
+
+
+def test_a_post_uses_the_given_token_if_the_write_token_file_is_unreadable(listener, tmp_path):
+    client = NodeClient(get_url(listener), "own", write_token_file=tmp_path, timeout_seconds=0.5)
+    with pytest.raises(NodeError, match="no response"):
+        client.post_readings("d0", [])
+    with listener.accept()[0] as connection:
+        assert b"Authorization: Bearer own" in connection.recv(4096)

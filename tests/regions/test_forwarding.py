@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshfl.admin.discovery import connect_fleet
 from meshfl.client.node import FORWARDED_PATHS, NodeClient, NodeError
 from meshfl.client.openapi import OPERATIONS, build_content
 from meshfl.client.routes import RouteFinder, wait_for_lookup
@@ -51,6 +52,17 @@ def test_only_the_routes_without_readings_cross_a_border(create_towns):
             request()
         assert error.value.status == status
     fleet.check_histories()
+
+
+def test_a_client_of_one_gateway_covers_the_selected_regions(create_towns):
+    fleet = create_towns([3, 4], 2, [((0, 0), (1, 0))])
+    fleet.start_all()
+    urls = [fleet.get_entry(0).api_url]
+    wait_until(lambda: connect_fleet(fleet.state, urls=urls).get_fleet().roster_size == 7)
+    client = connect_fleet(fleet.state, urls=urls, region="b")
+    assert client.get_fleet().roster_size == 4
+    expected_ids = {cluster.cluster_id for cluster in fleet.get_client(1).get_fleet().clusters}
+    assert {saved.cluster_id for saved in wait_until(client.list_versions)} == expected_ids
 
 
 @pytest.mark.parametrize("transport", ["stream", "dtls"])

@@ -129,6 +129,17 @@ class FleetClient:
         with ThreadPool(min(len(self.nodes), MAX_CONCURRENT_REQUESTS)) as pool:
             yield from pool.imap_unordered(run_request, self.nodes)
 
+    def _query_regions(
+        self, request: Callable[[NodeClient], Result]
+    ) -> Iterator[tuple[NodeClient, Result | NodeError]]:
+        """Like `query_nodes`, but a gateway stands for the selected regions that it reaches."""
+        if not self._crosses_borders:
+            return self.query_nodes(request)
+        groups, _ = self.map_regions(lambda _, summaries: sort_by_epoch(summaries))
+        return FleetClient([node for nodes in groups.values() for node in nodes]).query_nodes(
+            request
+        )
+
     def get_summaries(self, *, with_devices: bool = False) -> Summaries:
         """Return the summaries of `nodes`, and through them one of each other connected region."""
         summaries = self._get_own_summaries(with_devices)
@@ -270,7 +281,7 @@ class FleetClient:
 
     def get_fleet(self) -> FleetInfo:
         """Return the newest epoch that any node knows, joined over the regions that respond."""
-        results = [result for _, result in self.query_nodes(NodeClient.get_fleet)]
+        results = [result for _, result in self._query_regions(NodeClient.get_fleet)]
         fleets = sorted((r for r in results if isinstance(r, FleetInfo)), key=lambda f: -f.epoch)
         if not fleets:
             raise next(error for error in results if isinstance(error, NodeError))
@@ -385,12 +396,13 @@ class FleetClient:
         """Return the versions saved on any node that responds, by cluster and version."""
         versions = {}
         errors = []
-        for _, result in self.query_nodes(NodeClient.list_versions):
+        results = list(self._query_regions(NodeClient.list_versions))
+        for _, result in results:
             if isinstance(result, NodeError):
                 errors.append(result)
             else:
                 versions.update({(saved.cluster_id, saved.version): saved for saved in result})
-        if len(errors) == len(self.nodes):
+        if len(errors) == len(results):
             raise errors[0]
         return [versions[key] for key in sorted(versions)]
 

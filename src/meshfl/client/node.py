@@ -193,7 +193,7 @@ class NodeClient:
     """Thread-safe: each request uses its own connection. Methods raise NodeError.
 
     `ca_file` is the certificate that signed the node's; the default is the system's trust store.
-    Readings are posted with the token in `write_token_file` if that exists, or else with `token`.
+    Readings are posted with the token in `write_token_file` if that is readable, else with `token`.
     `timeout_seconds` limits the wait for a connection, and that for a response; the defaults are
     5 and 30 s.
     `route_timeout_seconds` limits the wait for another region, as the gateway itself also does.
@@ -426,7 +426,7 @@ class NodeClient:
             and (self._tls_context or is_loopback(self._parts.hostname or ""))
             and self._write_token_file
         ):
-            with suppress(FileNotFoundError):
+            with suppress(OSError):
                 return build_headers(read_token(Path(self._write_token_file)))
         return self._headers
 
