@@ -71,3 +71,18 @@ def test_a_constant_load_with_a_brief_standby_is_no_code(load_kw):
     values[0, 40:60] = 3
     remove_error_codes(values, 96)
     assert np.isfinite(values).all()
+
+
+@pytest.mark.parametrize("codes", [(65535,), (9999, -9999)], ids=str)
+@pytest.mark.parametrize("code_count", [1, 6, 80, 200])
+def test_final_codes_are_no_fresh_readings(codes, code_count):
+    (loads,) = generate_loads(1, 10)
+    workload = create_workload(create_buffer([loads, [*loads, *np.resize(codes, code_count)]]))
+    assert workload.get_sensor_status(1) == workload.get_sensor_status(0)
+    assert workload.compute_forecast(1, None) == workload.compute_forecast(0, None)
+
+
+def test_a_load_that_equals_a_code_is_a_fresh_reading():
+    loads = [*np.random.default_rng(0).uniform(800, 1100, 960), 999]
+    workload = create_workload(create_buffer([loads, [*loads[:-1], 950]]))
+    assert workload.get_sensor_status(0) == workload.get_sensor_status(1)

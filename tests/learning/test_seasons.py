@@ -70,3 +70,14 @@ def test_a_holiday_after_the_gap_keeps_the_working_hours(step_seconds, day_count
 
     actual, expected = forecast_next_day(compute_loads, step_seconds, 218 - day_count, day_count)
     assert max(actual) > 0.6 * expected.max()
+
+
+@pytest.mark.parametrize("step_count", [4, 96, 300])
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_load_far_below_the_former_one_bounds_its_forecast(step_count, sign):
+    random = np.random.default_rng(0)
+    former, resumed = random.uniform(20, 100, 28 * 96), random.normal(2.4, 0.05, step_count)
+    loads = sign * np.concatenate([former, np.full(45 * 96, np.nan), resumed])
+    forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
+    values = *forecast.load_kw, *forecast.lower_kw, *forecast.upper_kw, forecast.peak.upper_kw
+    assert np.abs(values).max() <= 1.01 * 1.8 * np.sort(resumed)[-2]

@@ -50,19 +50,20 @@ def run_overloads(
 
 
 def _print_overloads(overloads: list[Overload]) -> None:
-    headers = "Device", "Probability", "Rating (kW)", "Peak (kW)", "90%", "Direction", "Time"
+    headers = "Device", "Probability", "Rating (kW)", "Peak (kW)", "90%", "Direction"
     rows = [
         (
             row.device_id,
             f"{row.overload_probability:.0%}",
             *(f"{load_kw:,.1f}" for load_kw in (row.rating_kw, row.peak_kw, row.peak_upper_kw)),
             row.direction,
+            row.onset.isoformat() if row.onset else "-",
             row.timestamp.isoformat(),
             "yes" if row.stale else "no",
         )
         for row in overloads[:MAX_TABLE_ROWS]
     ]
-    options.print_table((*headers, "Stale"), rows)
+    options.print_table((*headers, "Onset", "Peak time", "Stale"), rows)
     if omitted_count := len(overloads) - len(rows):
         print(f"\n{omitted_count:,} more are listed with --json.")
 

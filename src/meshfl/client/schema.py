@@ -136,8 +136,9 @@ class Forecast(Struct, frozen=True):
 class Overload(Struct, frozen=True):
     """A device's risk of an overload. Fields that a Forecast has mean the same.
 
-    `timestamp` starts the step whose interval is furthest from 0, and `direction` is its sign.
-    The peaks are those of the signed load, so they do not show an overload by export.
+    The peaks are those in `direction`, so they are negative for an export. `timestamp` starts the
+    step whose interval reaches furthest in it. `onset` starts the first step whose interval exceeds
+    the rating in any direction, or equals `timestamp` without one; a node of 0.5.0 gives null.
     """
 
     device_id: str
@@ -150,6 +151,7 @@ class Overload(Struct, frozen=True):
     origin: Timestamp
     stale: bool
     stale_reason: str | None
+    onset: Timestamp | None = None
 
 
 class NodeOverloads(Struct, frozen=True):

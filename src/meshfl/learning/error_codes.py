@@ -47,14 +47,16 @@ def remove_error_codes(values: Floats, day_steps: int, min_remaining_count: int 
             series[_select_faults(series, is_high, day_steps)] = np.nan
 
 
-def _can_be_code(load_kw: float) -> bool:
+def can_be_code(load_kw: float) -> bool:
+    if abs(load_kw) <= _MIN_FAULT_RATIO * _STANDBY_KW:
+        return False
     (magnitude_kw,) = round_readings(np.array([abs(load_kw)], np.float32)).tolist()
     return magnitude_kw >= _MIN_ARBITRARY_CODE_KW or magnitude_kw in _ROUNDED_LIMITS_KW
 
 
 def _select_faults(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -> NDArray[np.bool_]:
     levels = set(series[is_high].tolist())
-    if len(levels) <= _MAX_CODE_COUNT and all(map(_can_be_code, levels)):
+    if len(levels) <= _MAX_CODE_COUNT and all(map(can_be_code, levels)):
         return is_high
     is_recurring = np.zeros_like(is_high)
     for lag in day_steps, 7 * day_steps:

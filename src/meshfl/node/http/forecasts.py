@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from meshfl.client import schema
+from meshfl.learning.peaks import Peak
 from meshfl.learning.serving import Forecast
 from meshfl.learning.stages import Result, Stages
 from meshfl.node.assembly import Node
@@ -40,6 +41,7 @@ MIN_TURN_SECONDS = 0.003
 MAX_BATCH_SIZE = 96
 
 _Devices = list[tuple[DeviceSpec, DeviceStatus]]
+_Bodies = list[tuple[schema.Forecast, Peak]]
 _Groups = dict[tuple[PacedWorkload, bytes | None], _Devices]
 
 
@@ -75,7 +77,7 @@ class ForecastHandlers:
         with suppress(ConnectionError):
             await response.prepare(request)
             await response.write(b"[")
-            await self._stream_elements(response, await self._group_devices(), list)
+            await self._stream_elements(response, await self._group_devices(), _omit_peaks)
             await response.write_eof(b"]")
         return response
 
@@ -107,7 +109,7 @@ class ForecastHandlers:
         self,
         response: web.StreamResponse,
         groups: _Groups,
-        convert_batch: Callable[[list[schema.Forecast]], Sequence[object]],
+        convert_batch: Callable[[_Bodies], Sequence[object]],
     ) -> None:
         """Write the converted forecasts of `groups` as the elements of a JSON array."""
         separator, batch_size = b"", 1
@@ -141,13 +143,13 @@ class ForecastHandlers:
 
     async def _forecast_batch(
         self, batch: _Devices, workload: PacedWorkload, model: bytes | None
-    ) -> tuple[list[schema.Forecast], float]:
+    ) -> tuple[_Bodies, float]:
         async with self._batch_lock:
             stages = workload.stage_forecasts([spec.index for spec, _ in batch], model)
             forecasts, stage_seconds = await self._run_stages(stages)
         ratings_kw = self._ratings.load_ratings()
         bodies = [
-            self._build_body(spec, status, forecast, ratings_kw)
+            (self._build_body(spec, status, forecast, ratings_kw), forecast.peak)
             for (spec, status), forecast in zip(batch, forecasts, strict=True)
             if forecast and spec.index in self._node.host.specs
         ]
@@ -210,6 +212,10 @@ async def _send_keepalives(response: web.StreamResponse, task: asyncio.Task[Resu
         return task.result()
     finally:
         task.cancel()
+
+
+def _omit_peaks(bodies: _Bodies) -> list[schema.Forecast]:
+    return [body for body, _ in bodies]
 
 
 def _select_model(status: DeviceStatus) -> bytes | None:

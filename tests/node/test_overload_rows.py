@@ -1,0 +1,49 @@
+"""The rows of `/v1/overloads`, on a node without a host."""
+
+import asyncio
+from datetime import timedelta
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+from aiohttp.test_utils import TestClient, TestServer
+
+from meshfl.client.overloads import merge_overloads
+from meshfl.client.schema import NodeOverloads
+from meshfl.node.ratings import RatingsFile
+from tests.learning.support import create_buffer, create_workload
+from tests.node.test_forecast_listing import create_application
+
+HOURS = np.arange(28 * 96) / 4 % 24
+
+
+def list_overloads(monkeypatch, histories):
+    """Each device has a rating of 100 kW, and its forecast starts at midnight."""
+    ratings_kw = {str(index): 100.0 for index in range(len(histories))}
+    monkeypatch.setattr(RatingsFile, "load_ratings", lambda _: ratings_kw)
+    loads = histories * np.random.default_rng(0).normal(1, 0.02, np.shape(histories))
+    forecasting = SimpleNamespace(workload=create_workload(create_buffer(loads), horizon=96))
+
+    async def get_body():
+        application = create_application(forecasting, asyncio.Semaphore(10_000))
+        async with TestClient(TestServer(application)) as client:
+            return await (await client.get("/v1/overloads")).read()
+
+    part = msgspec.json.decode(asyncio.run(get_body()), type=NodeOverloads)
+    return merge_overloads([part], None).overloads
+
+
+def test_an_export_overload_has_its_own_peak_and_rank(monkeypatch):
+    daylight = np.maximum(-np.cos(np.pi * HOURS / 12), 0)
+    first, second = list_overloads(monkeypatch, [20 + 100 * daylight, 20 - 220 * daylight])
+    assert (first.device_id, first.direction, second.direction) == ("1", "export", "import")
+    assert -220 < first.peak_upper_kw < first.peak_kw < -190
+    assert 115 < second.peak_kw < second.peak_upper_kw < 135
+    assert first.onset.hour == 8 and first.timestamp.hour in (11, 12)
+
+
+def test_an_overload_under_way_has_its_onset_at_the_first_step(monkeypatch):
+    loads = np.select([(HOURS < 1) | (HOURS >= 23), HOURS // 1 == 19], [125, 140], 50)
+    (row,) = list_overloads(monkeypatch, [loads])
+    assert row.onset == row.origin + timedelta(minutes=15)
+    assert row.timestamp.hour == 19
