@@ -15,7 +15,7 @@ commit 388234b3 plus that change; its first wave is 2 s shorter than that of b52
 | Option | Model | Result |
 |---|---|---|
 | Anonymous choices, and a table that fills (b5206e69) | 130 s | The problem above |
-| A choice wave that names every device: `experiments/first_choice_wave.patch` | 145 s | The least code. The table delays the first model, by about 100 s at 400,000 devices (see below) |
+| A choice wave that names every device | 145 s | The least code. The table delays the first model, by about 100 s at 400,000 devices (see below) |
 | Anonymous counts in the first collect wave, and no table on radio | | Not built. It has the waves of the next row, and keeps the stalls and the double count for good |
 | **Self-assigned devices, counted by a collect wave; the table follows the first models** | **107 s** | Built. Round 2 takes 55 s instead of 53 s |
 | The same, with the first proposal closed at its quorum | 106 s | Not kept: no gain at this size |

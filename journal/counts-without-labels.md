@@ -42,4 +42,6 @@ the next one its label in the same wave, and a cluster of 13 counted 14.
 - If two boots of a device answer one survey wave with different clusters, the first one's row is lost, and only its answer arrives, a count is one too low. No test reaches this.
 - `recover` cannot see on a disk that an unlabeled member had no signature, so that member is not provisional afterwards.
 
-**Tests.** `tests/simulator/test_unlabeled_restarts.py` and `test_unlabeled_generations.py`.
+**Tests.** `tests/simulator/test_unlabeled_generations.py`.
+
+The stored answers were never released. [A choice wave in every fleet](first-choice-wave.md) has replaced them.

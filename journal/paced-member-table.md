@@ -57,3 +57,5 @@ All labels come at once if they may end a cluster's pause, and before a generati
 A device decides from the signed changes on its node whether a generation is pending. A flag in the collect request also covered survivors that lack the statement, and was removed:
 its one byte changed the radio's draws, after which `recovers_from_a_long_radio_queue` saw one more link failure and `regains_its_majority` one more early round. Both tests
 [depended on their seeds](bugs/seed-dependent-radio-tests.md).
+
+Release 0.6.0 replaced this design with [a choice wave in every fleet](first-choice-wave.md).

@@ -21,18 +21,12 @@ from msgspec import json
 from threadpoolctl import threadpool_limits
 
 from meshfl.faults.schedule import Outage, get_target_groups
-from meshfl.membership import deferred_labels
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator import region_campaign
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.light_fleet import compute_signature_pool
 
 PROGRESS_INTERVAL = 1000
-
-
-def defer_first_count(set_attribute=setattr):
-    """Make a small fleet fill its member table after its first models, as a large one does."""
-    set_attribute(deferred_labels, "MAX_LABELS_PER_EPOCH", 16)
 
 
 def get_case_options(arguments):
@@ -149,9 +143,6 @@ def main():
         "--aggregation-mode", choices=get_args(AggregationMode), default="shared-tree"
     )
     parser.add_argument(
-        "--defer-count", action="store_true", help="label the members late, as a large fleet does"
-    )
-    parser.add_argument(
         "--partial-drift",
         type=float,
         default=0.0,
@@ -169,8 +160,6 @@ def main():
     threadpool_limits(1)
     if arguments.regions:
         region_campaign.SEED_STRIDE = 1
-    if arguments.defer_count:
-        defer_first_count()
     passed = run_campaign(arguments) if arguments.seed is None else explain_seed(arguments)
     sys.exit(0 if passed else 1)
 

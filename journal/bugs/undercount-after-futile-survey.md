@@ -14,6 +14,6 @@ fleet, and took their answer for the one that epoch 1 had counted.
 | Trust a survey only until the first models | Not built. Every device that misses epoch 1 would count twice: up to 12% on `feeders` |
 | **The first partition names its survey's wave** | It reuses a field of release 0.4. A device keeps its last 8 answers, since a later proposer may recover an earlier record |
 
-A restarted device has since [stored its answers](../counts-without-labels.md).
+A [choice wave in every fleet](../first-choice-wave.md) has since replaced all three.
 
 **Test.** `tests/simulator/test_stale_surveys.py`.

@@ -240,7 +240,7 @@ def test_a_first_survey_keeps_an_answer_whose_link_fails_as_it_is_sent(monkeypat
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     assert failed_links
     kinds = [wave.kind for wave in waves if wave.reply_count > 1]
-    assert kinds[:2] == ["collect", "propose"]
+    assert kinds[:2] == ["collect", "choice"]
 
 
 def test_devices_that_lose_their_first_markers_serve_the_first_version(monkeypatch):

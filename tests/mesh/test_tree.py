@@ -190,7 +190,8 @@ def measure_shortest_proposal(is_lossless):
     if is_lossless:
         profile = replace(profile, radio=replace(profile.radio, frame_loss=0.0))
     with Simulation(replace(plan, options=replace(plan.options, profile=profile))) as simulation:
-        run_to_round(simulation, 3)
+        # Frame losses lengthen a single wave by up to a fifth.
+        run_to_round(simulation, 5)
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     return min(wave.duration_seconds for wave in waves if wave.kind == "propose")
 

@@ -9,7 +9,6 @@ from meshfl.consensus.events import Resumption
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation
 from meshfl.simulator.directives import has_directives
-from verification.fault_campaign import defer_first_count
 
 SEED_COUNT = 200
 # It draws the storm phase.
@@ -76,9 +75,8 @@ def test_promises_hold_and_the_fleet_recovers_on_radio(seed):
     assert result.saved_version_count > 0
 
 
-@pytest.mark.parametrize("seed", [*range(1, 25), *UNLABELED_SEEDS])
-def test_promises_hold_if_the_first_count_follows_the_first_models(seed, monkeypatch):
-    defer_first_count(monkeypatch.setattr)
+@pytest.mark.parametrize("seed", UNLABELED_SEEDS)
+def test_a_seed_that_failed_with_an_incomplete_member_table_passes(seed):
     assert run_seed(seed).failures == []
 
 

@@ -33,8 +33,7 @@ def test_new_fleet_is_partitioned_without_a_census(profile):
         run_until_partitioned(simulation)
         events = [entry.event for entry in simulation.entries]
     kinds = {event.kind for event in events if isinstance(event, WaveEnd)}
-    assert kinds - {"choice"} == {"collect", "propose"}
-    assert ("choice" in kinds) == (profile == "lan")
+    assert kinds == {"collect", "choice", "propose"}
 
 
 @pytest.mark.parametrize("delay_seconds", [0.01, 0.1, 3.0])

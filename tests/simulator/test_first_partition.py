@@ -1,7 +1,5 @@
 """Devices that stop once the first partition is committed count toward their cluster's majority."""
 
-from itertools import product
-
 import pytest
 
 from meshfl.protocol.history import Save
@@ -15,7 +13,6 @@ from tests.support.simulated_fleet import (
     set_running,
     start_simulation,
 )
-from verification.fault_campaign import defer_first_count
 
 
 def list_paused_clusters(profile, seconds, select_stopped):
@@ -33,12 +30,9 @@ def list_paused_clusters(profile, seconds, select_stopped):
     return smallest_id, cluster_ids - saved_ids
 
 
-@pytest.fixture(params=product([("lan", 8), ("wisun-150", 60)], [False, True]), ids=str)
-def profile_and_seconds(request, monkeypatch):
-    result, is_deferred = request.param
-    if is_deferred:
-        defer_first_count(monkeypatch.setattr)
-    return result
+@pytest.fixture(params=[("lan", 8), ("wisun-150", 60)], ids=str)
+def profile_and_seconds(request):
+    return request.param
 
 
 def test_a_cluster_that_loses_its_majority_after_epoch_1_pauses(profile_and_seconds):

@@ -2,14 +2,14 @@
 
 import operator
 from dataclasses import replace
-from itertools import pairwise
 
 import pytest
+from msgspec import structs
 
 from meshfl.faults.actions import SetDeviceRunning
+from meshfl.membership.choices import apply_choices
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.protocol.history import Decide, Propose, Serve
-from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.minorities import MinorityCheck
@@ -23,7 +23,6 @@ from tests.support.simulated_fleet import (
     set_running,
     start_simulation,
 )
-from verification.fault_campaign import defer_first_count
 
 
 def get_member_counts(simulation):
@@ -113,15 +112,12 @@ def test_an_upgrade_labels_all_connected_members_in_one_epoch(monkeypatch):
     check_promises(simulation)
 
 
-def test_a_large_fleet_on_field_links_serves_first_and_then_counts_exactly(monkeypatch):
-    defer_first_count(monkeypatch.setattr)
+def test_a_fleet_on_field_links_counts_exactly_from_its_first_epoch():
     fleet = LightFleet(60, 6, 2, round_interval_seconds=300)
     with start_simulation(fleet, "wisun-150") as simulation:
         simulation.run_for(1800)
         records = [e.event for e in simulation.entries if isinstance(e.event, Propose)]
-        counts = [len(decode_indexes(record.unlabeled)) for record in records[:7]]
-        assert counts[:2] == [60, 60] and counts[-1] == 0
-        assert all(0 <= earlier - later <= 16 for earlier, later in pairwise(counts))
+        assert not any(record.unlabeled for record in records)
         assert {sum(head.member_count for head in record.heads) for record in records} == {60}
         assert {head.round for head in records[1].heads} == {1}
         expected = count_running_members(simulation)
@@ -185,13 +181,16 @@ def find_violations_with_partial_drift():
     return check.violations
 
 
-@pytest.mark.parametrize("is_deferred", [False, True])
-def test_no_count_is_too_low_with_signatures_between_clusters(is_deferred, monkeypatch):
-    if is_deferred:
-        defer_first_count(monkeypatch.setattr)
+def test_no_count_is_too_low_with_signatures_between_clusters():
     assert not find_violations_with_partial_drift()
 
 
-def test_the_minority_check_finds_an_estimate_that_is_too_low(monkeypatch):
-    monkeypatch.setattr("meshfl.membership.bootstrap.has_first_choice_wave", lambda *_: False)
+def test_the_minority_check_finds_a_first_count_that_is_one_too_low(monkeypatch):
+    def lower_first_count(*arguments):
+        record = apply_choices(*arguments)
+        first, *others = record.clusters
+        first = structs.replace(first, member_count=first.member_count - 1)
+        return structs.replace(record, clusters=(first, *others))
+
+    monkeypatch.setattr("meshfl.device.choice.apply_choices", lower_first_count)
     assert find_violations_with_partial_drift().keys() == {"undercount"}

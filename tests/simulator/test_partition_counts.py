@@ -2,10 +2,9 @@
 
 import pytest
 from msgspec.structs import replace
-from pyroaring import BitMap
 
 from meshfl.device.device import Device
-from meshfl.membership.bootstrap import add_first_partition
+from meshfl.membership.choices import apply_choices
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.membership.table_updates import select_unlabeled
 from meshfl.protocol.history import Save, WaveEnd
@@ -23,16 +22,6 @@ from tests.support.simulated_fleet import (
     set_running,
     start_simulation,
 )
-from verification.fault_campaign import defer_first_count
-
-
-@pytest.fixture(params=[False, True], autouse=True)
-def is_deferred(request, monkeypatch):
-    """As on field links, the first partition has no choice wave."""
-    monkeypatch.setattr("meshfl.membership.bootstrap.has_first_choice_wave", lambda *_: False)
-    if request.param:
-        defer_first_count(monkeypatch.setattr)
-    return request.param
 
 
 def get_recorded_counts(simulation):
@@ -44,18 +33,15 @@ def get_true_counts(simulation):
     return {cluster_id: len(members) for cluster_id, members in group_members(simulation).items()}
 
 
-def run_until_partition(simulation, previous=b""):
+def run_until_partition(simulation, previous=b"", max_seconds=60):
     simulation.run_for(0.001)
-    assert simulation.run_until(lambda: get_newest_epoch(simulation).partition != previous, 60)
+    assert simulation.run_until(
+        lambda: get_newest_epoch(simulation).partition != previous, max_seconds
+    )
 
 
 def is_labeled(epoch):
     return not select_unlabeled(epoch.member_table)
-
-
-def run_until_counted(simulation):
-    run_until_partition(simulation)
-    assert simulation.run_until(lambda: is_labeled(get_newest_epoch(simulation)), 60)
 
 
 @pytest.mark.parametrize("epoch_number", [1, 2, 3])
@@ -77,17 +63,18 @@ def test_a_node_that_dies_in_a_first_epoch_pauses_no_cluster(epoch_number):
     check_promises(simulation)
 
 
-def test_the_first_models_take_no_choice_wave():
-    with start_simulation(LightFleet(600, 5, 6)) as simulation:
-        run_until_counted(simulation)
-        simulation.run_for(3)
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_the_first_epoch_names_the_cluster_of_every_device(profile):
+    with start_simulation(LightFleet(600, 5, 6), profile) as simulation:
+        run_until_partition(simulation, max_seconds=300)
+        assert is_labeled(get_newest_epoch(simulation))
+        simulation.run_for(3 if profile == "lan" else 120)
         assert get_true_counts(simulation) == get_recorded_counts(simulation)
     events = [entry.event for entry in simulation.entries]
-    assert "choice" not in {event.kind for event in events if isinstance(event, WaveEnd)}
     assert {e.version for e in events if isinstance(e, Save) and e.round == 1} == {2}
 
 
-def test_a_device_that_restarts_before_it_has_a_label_is_counted_once():
+def test_a_device_that_restarts_after_the_first_partition_is_counted_once():
     with start_simulation(LightFleet(100, 5, 3), "wisun-150") as simulation:
         check = MinorityCheck(simulation)
         run_until_partition(simulation)
@@ -127,25 +114,24 @@ def test_the_first_count_includes_the_devices_without_a_signature(monkeypatch):
 
     monkeypatch.setattr(LightWorkload, "compute_signatures", omit_signatures)
     with start_simulation(LightFleet(90, 3, 2)) as simulation:
-        run_until_counted(simulation)
+        run_until_partition(simulation)
         entries = get_newest_epoch(simulation).record.clusters
         simulation.run_for(3)
         assert {e.head.cluster_id: e.member_count for e in entries} == get_true_counts(simulation)
     assert encode_indexes(range(0, 90, 3)) in [entry.provisional for entry in entries]
 
 
-def test_devices_that_die_after_the_survey_are_counted_once():
+def test_devices_that_die_after_their_choice_are_counted_once():
     with start_simulation(LightFleet(100, 5, 3)) as simulation:
         check, dead = MinorityCheck(simulation), list(range(85, 100))
 
-        def is_surveyed():
+        def has_chosen():
             waves = (e.event for e in simulation.entries if isinstance(e.event, WaveEnd))
-            return any(wave.kind == "collect" and wave.reply_count == 100 for wave in waves)
+            return any(wave.kind == "choice" and wave.reply_count == 100 for wave in waves)
 
-        assert simulation.run_until(is_surveyed, 60)
+        assert simulation.run_until(has_chosen, 60)
         set_running(simulation, dead, False)
         simulation.run_for(20)
-        assert select_unlabeled(get_newest_epoch(simulation).member_table) == BitMap(dead)
         assert sum(get_recorded_counts(simulation).values()) == 100
         set_running(simulation, dead, True)
         simulation.run_for(8)
@@ -213,7 +199,7 @@ def test_a_partition_of_release_0_3_with_unsurveyed_devices_gets_exact_counts(mo
 
     def build_released_record(*arguments):
         """Release 0.3 left all devices unlabeled, and counted the surveyed ones in each cluster."""
-        record = add_first_partition(*arguments)
+        record = apply_choices(*arguments)
         return replace(
             record,
             clusters=tuple(
@@ -223,7 +209,7 @@ def test_a_partition_of_release_0_3_with_unsurveyed_devices_gets_exact_counts(mo
             member_table=bytes([UNKNOWN] * 100),
         )
 
-    monkeypatch.setattr("meshfl.membership.planner.add_first_partition", build_released_record)
+    monkeypatch.setattr("meshfl.device.choice.apply_choices", build_released_record)
     pool = compute_signature_pool()
     control_signatures(monkeypatch, [*pool[1][:10], *pool[0][:90]])
     with start_simulation(LightFleet(100, 1)) as simulation:

@@ -12,12 +12,10 @@ from tests.support.simulated_fleet import (
     group_members,
     start_simulation,
 )
-from verification.fault_campaign import defer_first_count
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_a_survey_that_no_record_counted_makes_no_device_a_member(disk, monkeypatch):
-    defer_first_count(monkeypatch.setattr)
     with start_simulation(LightFleet(150, 7, 3)) as simulation:
         check = MinorityCheck(simulation)
         simulation.run_for(1e-4)

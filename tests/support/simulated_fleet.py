@@ -87,18 +87,16 @@ def check_promises(simulation):
     assert verdict.passed, verdict.format_text()
 
 
-def remove_labels(simulation, monkeypatch, indexes):
-    """Run until an epoch gives `indexes` the label UNKNOWN, as release 0.4 did; return it."""
+def remove_labels(simulation, monkeypatch, indexes, label=UNKNOWN):
+    """Run until an epoch gives `indexes` `label`, as earlier releases did; return that epoch."""
 
     def plan_unlabeled_members(*arguments):
         entries, table = plan_members(*arguments)
-        return entries, bytes(UNKNOWN if i in indexes else label for i, label in enumerate(table))
+        return entries, bytes(label if i in indexes else known for i, known in enumerate(table))
 
     with monkeypatch.context() as patch:
         patch.setattr("meshfl.membership.planner.plan_members", plan_unlabeled_members)
-        assert simulation.run_until(
-            lambda: UNKNOWN in get_newest_epoch(simulation).member_table, 60
-        )
+        assert simulation.run_until(lambda: label in get_newest_epoch(simulation).member_table, 60)
         number = get_newest_epoch(simulation).number
         # The next proposal spreads the commit.
         assert simulation.run_until(lambda: get_newest_epoch(simulation).number > number, 60)

@@ -13,7 +13,6 @@ host/saved/<number><id>     that version's holders
 host/saved/                 marks a store whose versions of releases up to 0.4 have got holders
 host/named/<number><id>     further holders, which only releases up to 0.4 wrote
 host/links/<index>          what a device knows of its field links; see meshfl.host.link_hints
-host/survey/<index>         its answers to the first survey; see meshfl.host.survey_answers
 host/index/...              see meshfl.archive.chain_index
 """
 
@@ -56,7 +55,6 @@ SAVED_PREFIX = b"host/saved/"
 NAMED_PREFIX = b"host/named/"
 INDEX_PREFIX = b"host/index/"
 LINK_HINT_PREFIX = b"host/links/"
-SURVEY_ANSWER_PREFIX = b"host/survey/"
 _LOSS_PREFIX = b"host/loss/"
 _CANDIDATE_PREFIX = b"host/candidate/"
 # Keys that stay valid without the device states, for example in a replacement store.

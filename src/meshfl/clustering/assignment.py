@@ -9,7 +9,6 @@ from collections.abc import Collection, Sequence
 import numpy as np
 
 from meshfl.clustering import parameters
-from meshfl.clustering.coarsening import compute_squared_distances
 from meshfl.clustering.encoding import (
     DIMENSION,
     IMBALANCE_INDEX,
@@ -19,7 +18,6 @@ from meshfl.clustering.encoding import (
     decode_signatures,
 )
 from meshfl.clustering.partition import Partition, decode_partition
-from meshfl.clustering.summary import decode_summary
 
 
 def assign_cluster(
@@ -47,24 +45,6 @@ def assign_cluster(
         if current_distance <= ratio * distance + parameters.MOVE_MARGIN * RESOLUTION**2:
             cluster_id = current
     return cluster_id, distance > rule.squared_radii.item(nearest)
-
-
-def count_assignments(partition: bytes, summary: bytes) -> tuple[list[int], bool]:
-    """Count the signatures of `summary` by their cluster. Also return whether that is ambiguous.
-
-    It is if a supernode's centroid lies within its RMS radius of a boundary between two clusters.
-    """
-    rule, (sample, others) = decode_partition(partition), decode_summary(summary)
-    nodes, landmarks = sample.append_rows(others), rule.weights.T / -2
-    scores = rule.score_landmarks(nodes.centroids)
-    nearest = scores.argmin(axis=1)
-    labels = rule.labels[nearest]
-    # The distance to the bisector of two landmarks is their difference in score over this.
-    divisors = 2 * np.sqrt(compute_squared_distances(landmarks, landmarks))[nearest]
-    radii = np.sqrt(nodes.spreads.sum(axis=1, keepdims=True))
-    is_near = scores - scores.min(axis=1, keepdims=True) < radii * divisors
-    counts = np.bincount(labels, nodes.counts, len(rule.cluster_ids)).astype(int).tolist()
-    return counts, bool((is_near & (labels[:, None] != rule.labels)).any())
 
 
 def fits_nearest_landmark(partition: bytes, signature: bytes) -> bool:

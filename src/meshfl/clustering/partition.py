@@ -42,7 +42,7 @@ class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     landmarks: bytes
     labels: Annotated[bytes, Meta(min_length=1, max_length=MAX_LANDMARK_COUNT)]
     radii: bytes
-    # The wave whose survey counted a first partition's members. Release 0.4 stored any number.
+    # Only releases 0.4 and 0.5 used this field.
     nonce: int = 0
     # Only release 0.4 used this field.
     carried: tuple[tuple[bytes, bytes], ...] = ()
@@ -67,9 +67,6 @@ class Partition:
     member_counts: tuple[int, ...]
     certificates: tuple[CutCertificate, ...]
     is_continuum: bool
-    # It is from the fleet's first survey, and not from a release up to 0.4.
-    is_first: bool
-    survey_wave_id: int
     # Per landmark: the position of its cluster, and the squared distance of an outlier.
     labels: Indexes
     squared_radii: Floats
@@ -100,8 +97,6 @@ def decode_partition(partition: bytes) -> Partition:
         member_counts=record.member_counts,
         certificates=decode_certificates(record.certificates),
         is_continuum=record.is_continuum,
-        is_first=record.estimate_epoch == 0,
-        survey_wave_id=record.nonce,
         labels=np.frombuffer(record.labels, np.uint8).astype(np.intp),
         squared_radii=np.frombuffer(record.radii, np.uint8).astype(np.float32) ** 2,
         weights=np.ascontiguousarray(-2 * landmarks.T),
@@ -116,10 +111,6 @@ def rename_clusters(partition: bytes, prefix: str) -> bytes:
 
 def set_estimate_epoch(partition: bytes, epoch_number: int) -> bytes:
     return msgpack.encode(structs.replace(decode_record(partition), estimate_epoch=epoch_number))
-
-
-def set_survey_wave(partition: bytes, wave_id: int) -> bytes:
-    return msgpack.encode(structs.replace(decode_record(partition), nonce=wave_id))
 
 
 def plan_partition(

@@ -78,7 +78,6 @@ class DeviceSupervisor:
             self._storage.queue_empty_state(index)
             self._weather.wipe_device(index)
             self._link_hints.discard_hints(index)
-            self._queues.survey_answers.discard_answers(index)
         if self._storage.has_unwritten_state(index) and not (
             self._storage.health.is_failing and self._storage.adopt_empty_state(index)
         ):

@@ -3,17 +3,14 @@
 from msgspec.structs import replace
 
 from meshfl.consensus.quorum import VoterStatus, encode_vote
-from meshfl.membership.deferred_labels import list_deferred_devices
 from meshfl.membership.membership import Membership
 from meshfl.protocol.member_table import SELF_ASSIGNED, UNLABELED
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.votes import Votes
 
 
-def add_attendance(
-    vote: Votes, membership: Membership, head: Epoch, is_confirmed: bool, needs_label: bool = False
-) -> Votes:
-    """Return the granted `vote` with the device's request to join, and its label if that is due.
+def add_attendance(vote: Votes, membership: Membership, head: Epoch, is_confirmed: bool) -> Votes:
+    """Return the granted `vote` with the device's request to join, and its cluster if unlabeled.
 
     `is_confirmed` means that the boot is confirmed, as a member or a learner of a cluster.
     """
@@ -23,7 +20,7 @@ def add_attendance(
     may_ask = is_confirmed or not membership.is_counted
     target = requested_id = membership.choose_target(head) if may_ask else None
     reported_id = None
-    if label in UNLABELED and (target or needs_label or index not in list_deferred_devices(head)):
+    if label in UNLABELED:
         reported_id = membership.get_counted_cluster(head)
         if label == SELF_ASSIGNED and membership.is_signature_known and not membership.signature:
             # It makes the member provisional.

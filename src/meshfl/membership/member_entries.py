@@ -1,6 +1,6 @@
 """Turns a collect wave's attendance into the next member table, joiners, learners and counts.
 
-A cluster's count is the number of its labels and joiners. After the first survey or an upgrade, it
+A cluster's count is the number of its labels and joiners. After an upgrade, it
 also includes unlabeled devices: the rest of its previous count, as far as any are left.
 """
 
@@ -58,7 +58,7 @@ def plan_members(
         answered_count = attendance.answered_counts.get(index, 0)
         former_members = _get_set(old_groups, index) | listed[index]
         known = former_members | _get_set(attendance.reported, index)
-        # An ambiguous survey may have counted fewer than answer.
+        # The first survey of release 0.5 may have counted fewer than answer.
         unlabeled_count = max(count_unlabeled_members(entry, known), answered_count - len(known))
         unlabeled_count = min(unlabeled_count, len(unlabeled))
         member_count = len(_get_set(groups, index) | waiting[index]) + unlabeled_count

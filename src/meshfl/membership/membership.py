@@ -4,9 +4,8 @@ A device enters a cluster only through a record that counted it there, so that i
 uncounted. An epoch names the device's cluster, in its member table or among a cluster's joiners,
 and that overrides the device's disk. A device that is not counted, or whose signature selects
 another cluster, asks with its vote in a collect wave. A lost message thus leaves a count too high,
-never too low. An UNKNOWN device relies on its disk if that has the epoch's partition. A
-SELF_ASSIGNED one relies on its disk, or else on the stored signature that it gave the first
-survey. No device infers from its present signature which cluster counts it.
+never too low. Earlier releases left devices without a label. Such a device relies on its disk, and
+reports that cluster with its vote. No device infers from its signature which cluster counts it.
 
 Every record names its learners and its provisional members; see meshfl.membership.locks. Both ask
 to join their own cluster once it admits members.
@@ -18,20 +17,14 @@ from string import digits
 from meshfl.clustering.assignment import assign_cluster, fits_nearest_landmark
 from meshfl.clustering.partition import decode_partition
 from meshfl.membership.locks import admits_members, select_closed_ids, select_omitted_ids
-from meshfl.protocol.durable import SurveyAnswers
 from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.member_table import SELF_ASSIGNED, UNKNOWN, UNLABELED
 from meshfl.protocol.records import Epoch, get_cluster_number
-
-# A device remembers its answers to this many attempts at the first survey.
-MAX_SURVEY_ATTEMPT_COUNT = 8
 
 
 class Membership:
     __slots__ = (
         "_counted_partition",
-        "_first_signature",
-        "_is_disk_replaced",
         "_is_rule_applied",
         "cluster_id",
         "cluster_index",
@@ -46,17 +39,9 @@ class Membership:
         "is_signature_known",
         "own_cluster_id",
         "signature",
-        "survey_answers",
     )
 
-    def __init__(
-        self,
-        index: int,
-        cluster_id: str | None,
-        head: Epoch,
-        survey_answers: SurveyAnswers = (),
-        is_disk_replaced: bool = False,
-    ) -> None:
+    def __init__(self, index: int, cluster_id: str | None, head: Epoch) -> None:
         """The disk of device `index` has it in `cluster_id` at `head`."""
         self.index = index
         self.signature: bytes | None = None
@@ -77,11 +62,6 @@ class Membership:
         self._is_rule_applied = False
         self._counted_partition = head.partition
         self.has_asked = False
-        # Until a partition shows which wave it counted, whose answer becomes `_first_signature`.
-        self.survey_answers = survey_answers
-        self._first_signature: bytes | None = None
-        # A boot on the former disk may have given the same wave another signature.
-        self._is_disk_replaced = is_disk_replaced
 
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
@@ -100,18 +80,6 @@ class Membership:
             return None if is_free else self.cluster_id
         label = head.get_former_label(self.index)
         return None if label is None else head.record.clusters[label].head.cluster_id
-
-    def record_first_survey(self, wave_id: int) -> bool:
-        """Fix the device's answer to a wave, unless a boot has done so. Return whether it is new.
-
-        The wave may count for nothing, as in a fragment of blank disks in a running fleet.
-        """
-        if wave_id in dict(self.survey_answers):
-            return False
-        answer = (self.signature or b"") if self.is_signature_known else None
-        self.survey_answers = (*self.survey_answers, (wave_id, answer))[-MAX_SURVEY_ATTEMPT_COUNT:]
-        self.is_refreshed = False
-        return True
 
     def enter_survey(self, head: Epoch) -> bytes | None:
         """Return the signature for a summary, unless it belongs to a locked cluster of `head`."""
@@ -162,18 +130,13 @@ class Membership:
         if (self.is_settled and is_unchanged) or not epoch.partition:
             return False
         previous_id = self.cluster_id
-        if self.survey_answers:
-            wave_id = decode_partition(epoch.partition).survey_wave_id
-            self._first_signature, self.survey_answers = dict(self.survey_answers).get(wave_id), ()
         self._is_rule_applied &= not is_new_partition
         if label < SELF_ASSIGNED:
             cluster_id = epoch.record.clusters[label].head.cluster_id
             self.is_counted = True
             self._is_rule_applied &= cluster_id == self.own_cluster_id
-        elif label == UNKNOWN and (counted_id := self.get_counted_cluster(epoch)):
+        elif label in UNLABELED and (counted_id := self._find_stored_cluster(epoch)):
             cluster_id = counted_id
-        elif label == SELF_ASSIGNED and (counted_id := self._select_first_cluster(epoch)):
-            cluster_id, self.is_counted = counted_id, True
         else:
             self.is_counted = False
             cluster_id = self._select_cluster(epoch, None)
@@ -186,20 +149,11 @@ class Membership:
         self.is_settled = self.is_signature_known and self._is_rule_applied and not is_waiting
         return previous_id != cluster_id
 
-    def _select_first_cluster(self, epoch: Epoch) -> str | None:
-        """Return the cluster in which the first survey counted the device, if that is known."""
-        if self.is_counted:
-            return self._find_former_cluster(epoch.cluster_indexes)
-        signature, rule = self._first_signature, decode_partition(epoch.partition)
-        if signature is None or not rule.is_first or self._is_disk_replaced:
-            return None
-        if not signature:
-            return rule.get_largest_id()
-        cluster_id, is_outlier = assign_cluster(epoch.partition, signature, None)
-        if signature == self.signature:
-            self.own_cluster_id, self.is_outlier = cluster_id, is_outlier
-            self._is_rule_applied = True
-        return cluster_id
+    def _find_stored_cluster(self, epoch: Epoch) -> str | None:
+        """Return the cluster that counts an unlabeled device, if its disk shows that."""
+        if epoch.get_label(self.index) == UNKNOWN:
+            return self.get_counted_cluster(epoch)
+        return self._find_former_cluster(epoch.cluster_indexes) if self.is_counted else None
 
     def _is_provisional(self, head: Epoch) -> bool:
         index = head.cluster_indexes.get(self.cluster_id or "")

@@ -18,17 +18,15 @@ from meshfl.clustering.partition import (
     plan_partition,
     rename_clusters,
     set_estimate_epoch,
-    set_survey_wave,
 )
 from meshfl.clustering.renewal import plan_renewal
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally
-from meshfl.membership.bootstrap import add_first_partition
 from meshfl.membership.choices import decode_vote_sets
-from meshfl.membership.deferred_labels import list_deferred_devices
 from meshfl.membership.drift import DriftMonitor, is_too_small, may_repartition
 from meshfl.membership.locks import Lock, get_lock, select_locked_ids, select_omitted_ids
 from meshfl.membership.member_entries import Attendance, plan_members
+from meshfl.membership.table_updates import select_unlabeled
 from meshfl.membership.wire.reports import Survey
 from meshfl.protocol.answers import CollectAnswer, get_survey
 from meshfl.protocol.policy import Policy
@@ -46,7 +44,6 @@ class MembershipInputs(NamedTuple):
     policy: Policy
     # The revoked devices, and those that are not installed.
     excluded: AbstractBitMap
-    wave_id: int
 
 
 class MembershipPlan(NamedTuple):
@@ -57,11 +54,10 @@ class MembershipPlan(NamedTuple):
 
 
 class MembershipPlanner:
-    def __init__(self, region_prefix: str = "", has_field_links: bool = False) -> None:
-        self._has_field_links = has_field_links
+    def __init__(self, region_prefix: str = "") -> None:
         self._region_prefix = region_prefix
         self._drift = DriftMonitor()
-        # The newest collect wave had unlabeled voters. A repartition would count them twice.
+        # The newest collect wave left voters unlabeled. A repartition would count them twice.
         self.awaits_labels = False
 
     def is_survey_due(self, head: Epoch, policy: Policy) -> bool:
@@ -77,22 +73,14 @@ class MembershipPlanner:
     ) -> MembershipPlan:
         """`resumed_ids` are the clusters that the operator has ever resumed."""
         record, present = self._build_record(head, inputs), inputs.tally.present
-        self.awaits_labels = present.intersect(list_deferred_devices(head))
+        self.awaits_labels = present.intersect(select_unlabeled(record.member_table))
         if self.awaits_labels:
             return MembershipPlan(record, None)
         partition = self.plan_new_partition(head, record, inputs.answer, len(present), resumed_ids)
-        if partition is None:
-            return MembershipPlan(record, None)
-        partition = set_estimate_epoch(partition, head.number)
-        if not head.partition:
-            survey, named = get_survey(inputs.answer), set_survey_wave(partition, inputs.wave_id)
-            first = add_first_partition(record, head, named, survey, present, self._has_field_links)
-            if first is not None:
-                return MembershipPlan(first, None)
-        return MembershipPlan(record, partition)
+        return MembershipPlan(record, partition and set_estimate_epoch(partition, head.number))
 
     def _build_record(self, head: Epoch, inputs: MembershipInputs) -> ProposeRecord:
-        roster, tally, answer, retried, policy, excluded, _ = inputs
+        roster, tally, answer, retried, policy, excluded = inputs
         survey = get_survey(answer)
         self._drift.add_survey(survey, len(tally.present), head)
         # A survey merges a cluster that lacks the history for its first model.

@@ -24,12 +24,7 @@ def build_survey(
     edges: SimilarityEdges,
     is_member: bool,
 ) -> Survey | None:
-    """Return one device's contribution. In a first survey, `record_first_survey` precedes this."""
-    if request.needs_summary and not head.partition:
-        signature = dict(membership.survey_answers)[request.header.wave_id]
-        if signature:
-            return Survey(summary=summarize_signature(signature, device_id, len(head.roster)))
-        return Survey(pending_count=1) if signature is None else Survey(missing_count=1)
+    """Return one device's contribution."""
     is_missing = membership.is_signature_known and membership.signature is None
     totals = summary = None
     if request.needs_summary:

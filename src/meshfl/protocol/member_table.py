@@ -19,7 +19,7 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT
 # The device was a member of the cluster until `meshfl recover`, and no cluster counts it since.
 FORMER_MEMBER_OFFSET = 128
 # The cluster that the device's signature selected in the fleet's first survey counts it, or that
-# cluster's successor; see meshfl.membership.bootstrap.
+# cluster's successor. Only release 0.5 gives this label.
 SELF_ASSIGNED = 253
 # No cluster counts the device.
 UNCOUNTED = 254
