@@ -25,6 +25,7 @@ from meshfl.node.changes import (
     sign_change,
 )
 from meshfl.node.credentials import Credentials
+from meshfl.node.enrollment_store import Holder
 from meshfl.node.enrollments import build_body, build_enrollment_range, sign_body
 from meshfl.node.transport.secure_channel import SecureChannel, build_context
 from meshfl.protocol.settings import DeviceSpec
@@ -140,6 +141,61 @@ def test_the_old_key_signs_no_body_of_a_later_enrollment(tmp_path):
         store.add_body(sign_body(body, *position, OLD.sign_payload))
     store.add_body(sign_body(body, *position, NEW.sign_payload))
     assert list(store.indexes) == [9]
+
+
+@pytest.fixture
+def old_enrollment(tmp_path):
+    """Return a store after a rotation, and a function that signs a body from before it."""
+    contacts = {i: NodeContact(i, f"node-{i}", "a:1", (i, i + 1)) for i in (0, 9, 10)}
+
+    def create_body(index):
+        return build_body(DeviceSpec(index, "new", (0,), index), contacts.__getitem__, b"")
+
+    chain = extend_by_rotation(
+        extend_chain([], OLD, build_enrollment_range(0, [create_body(9)], 5))
+    )
+    store = create_log(create_credentials(tmp_path, NEW, RETIRED_HISTORY), chain).enrollments
+
+    def sign_old_body(index, sequence):
+        chain_hash = list_chain_hashes(chain)[sequence + 1]
+        return sign_body(create_body(index), sequence, chain_hash, OLD.sign_payload)
+
+    return store, sign_old_body
+
+
+@pytest.mark.parametrize(("index", "sequence"), [(10, 0), (9, 1)])
+def test_the_old_key_signs_no_body_outside_its_enrollment(old_enrollment, index, sequence):
+    store, sign_old_body = old_enrollment
+    with pytest.raises(ProtocolError, match="former authority"):
+        store.add_body(sign_old_body(index, sequence))
+
+
+def test_only_the_enrolled_node_vouches_for_a_body_of_a_retired_key(old_enrollment):
+    store, sign_old_body = old_enrollment
+    store.add_body(sign_old_body(9, 0), source=Holder(4, 4))
+    assert not store.indexes
+    store.add_body(sign_old_body(9, 0), source=Holder(9, 9))
+    assert list(store.indexes) == [9]
+
+
+def test_a_second_rotation_does_not_extend_the_weather_of_the_first_key(tmp_path):
+    """The node has missed both rotations, and got the second one at a handshake."""
+    third, retirement = NEW.create_successor(), Retirement(2, last_publication=200)
+    credentials = create_credentials(tmp_path, third, third.history.add_retirement(retirement))
+    change = AuthorityChange(0, third.history.successors[1], retirement)
+    create_log(credentials, extend_chain(CHAIN, third, change))
+    verify_signature = Credentials(tmp_path).verify_relayed_weather
+    verify_announcement(sign_announcement(100, OLD.sign_payload), verify_signature)
+    verify_announcement(sign_announcement(200, NEW.sign_payload), verify_signature)
+    with pytest.raises(ProtocolError, match="retired"):
+        verify_announcement(sign_announcement(101, OLD.sign_payload), verify_signature)
+
+
+def test_a_replaced_key_announces_no_future_weather_before_its_retirement(tmp_path):
+    verify_signature = create_credentials(tmp_path, NEW, NEW.history).verify_relayed_weather
+    verify_announcement(sign_announcement(100, OLD.sign_payload), verify_signature)
+    with pytest.raises(ProtocolError, match="replaced"):
+        verify_announcement(sign_announcement(2**53 - 1, OLD.sign_payload), verify_signature)
 
 
 def test_the_old_key_signs_no_later_weather(tmp_path):

@@ -42,6 +42,8 @@ class AuthorityHistory(Struct, frozen=True):
     first_certificate: bytes
     successors: tuple[Successor, ...] = ()
     retirement: Retirement = Retirement()
+    # Those with a lower count, whose bounds still apply to the authorities that they retired.
+    earlier_retirements: tuple[Retirement, ...] = ()
 
     @property
     def certificates(self) -> list[bytes]:
@@ -106,8 +108,18 @@ class AuthorityHistory(Struct, frozen=True):
         return replace(self, successors=(*self.successors, successor))
 
     def add_retirement(self, retirement: Retirement) -> "AuthorityHistory":
-        is_new = self.retirement.count < retirement.count <= self.newest_number
-        return replace(self, retirement=retirement) if is_new else self
+        known = {item.count: item for item in (*self.earlier_retirements, self.retirement)}
+        if retirement.count in known or not 0 < retirement.count <= self.newest_number:
+            return self
+        known[retirement.count] = retirement
+        *earlier, newest = (known[count] for count in sorted(known) if count)
+        return replace(self, retirement=newest, earlier_retirements=tuple(earlier))
+
+    def find_last_publication(self, authority_number: int) -> int | None:
+        """Return the bound of an authority's weather, or None unless it is retired."""
+        retirements = *self.earlier_retirements, self.retirement
+        bounds = (item.last_publication for item in retirements if authority_number < item.count)
+        return min(bounds, default=None)
 
     def is_extended_by(self, other: "AuthorityHistory") -> bool:
         is_prefix = other.certificates[: self.newest_number + 1] == self.certificates

@@ -118,10 +118,15 @@ class ChangeChain:
 
     def receive_branch_revocation(self, revocation: BranchRevocation) -> None:
         """Add that of a peer, unless a retired authority has signed it."""
-        age = self.open_signed(open_change, revocation.signed_change)[1]
-        history = self.tracker and self.tracker.authorities
-        if not history or history.newest_number - age >= history.retirement.count:
+        if not self.is_signer_retired(self.open_signed(open_change, revocation.signed_change)[1]):
             self.add_branch_revocation(revocation)
+
+    def is_signer_retired(self, age: int) -> bool:
+        """`age` is a result of `open_signed`."""
+        if self.tracker is None:
+            return False
+        history = self.tracker.authorities
+        return history.newest_number - age < history.retirement.count
 
     def add_branch_revocation(self, revocation: BranchRevocation) -> None:
         """Verify and keep `revocation`, unless it is known."""
@@ -186,6 +191,10 @@ class ChangeChain:
         self.signed_changes.append(signed_change)
         self._apply_change(change, signed_change)
         self._apply_revocations_at_head()
+        if self.tracker and isinstance(change, AuthorityChange):
+            # A node that missed a rotation learns of its retirement only here.
+            history = self.tracker.authorities
+            self.tracker.update_authorities(history.add_retirement(change.retirement))
         if isinstance(change, PolicyChange | AuthorityChange):
             for encoded in change.branch_revocations:
                 self.add_branch_revocation(decode_branch_revocation(encoded))

@@ -17,7 +17,7 @@ from meshfl.node.authorities import AuthorityHistory, encode_certificates
 from meshfl.node.authority_files import read_history, write_history
 from meshfl.node.config import AUTHORITIES_FILE, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
 from meshfl.protocol.regions import bind_payload
-from meshfl.weather.signatures import decode_min_publication
+from meshfl.weather.signatures import MAX_CLOCK_ERROR_SECONDS, decode_min_publication
 
 DEVICE_GRANT_PREFIX = "urn:meshfl:v1:devices:"
 # deploy/forecast_alerts.yml uses the same period.
@@ -230,12 +230,17 @@ class Credentials:
         self.authorities.verify_signature(bind_payload(self._region_name, payload), signature)
 
     def verify_relayed_weather(self, payload: bytes, signature: bytes) -> None:
-        """A peer may still pass on what a retired authority had published before its retirement."""
-        retirement = self.authorities.retirement
-        if self.authorities.find_signer(payload, signature) < retirement.count and (
-            decode_min_publication(payload) > retirement.last_publication
-        ):
-            raise ProtocolError("the weather is from a retired authority")
+        """A peer may still pass on what a former authority had published before its retirement.
+
+        Until that, the clock is the bound, since a publication in the future hides all others.
+        """
+        history = self.authorities
+        if (signer := history.find_signer(payload, signature)) == history.newest_number:
+            return
+        if (bound := history.find_last_publication(signer)) is None:
+            bound = int(time.time()) + MAX_CLOCK_ERROR_SECONDS
+        if decode_min_publication(payload) > bound:
+            raise ProtocolError("the weather is from a replaced or retired authority")
 
     def _load_authorities(self, history: AuthorityHistory) -> None:
         self.authorities = history

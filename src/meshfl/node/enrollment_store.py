@@ -14,7 +14,7 @@ from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.errors import ProtocolError
 from meshfl.node.change_chain import ChangeChain
-from meshfl.node.changes import open_change, skip_verification
+from meshfl.node.changes import Change, EnrollmentRange, open_change, skip_verification
 from meshfl.node.enrollments import EnrollmentBody, open_body
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.protocol.wire import Count, WireStruct
@@ -74,6 +74,13 @@ def decode_row(row: bytes) -> tuple[HolderList, bytes]:
     return _ROW_DECODER.decode(row)
 
 
+def _has_enrolled(change: Change, body: EnrollmentBody) -> bool:
+    index = body.spec.index
+    if not isinstance(change, EnrollmentRange) or index not in change.indexes:
+        return False
+    return change.get_node(index) == body.node
+
+
 class EnrollmentStore:
     def __init__(
         self, chain: ChangeChain, log: EnrollmentLog, own: Holder, rows: EnrollmentRows | None
@@ -100,17 +107,23 @@ class EnrollmentStore:
         if not self._insert_body(open_body(signed_body, skip_verification), holder_list):
             del self._rows[index]
 
-    def add_body(self, signed_body: bytes, holder_list: HolderList = NO_HOLDERS) -> int:
+    def add_body(
+        self, signed_body: bytes, holder_list: HolderList = NO_HOLDERS, source: Holder | None = None
+    ) -> int:
         """Verify a body, and keep it if it is new and belongs here. Return its device index.
 
-        The node's own body starts a list if it has none.
+        The node's own body starts a list if it has none. `source` is the peer that offered it.
+        Only the enrolled node itself vouches for a body that a retired authority has signed.
         """
         body, age = self.chain.open_signed(open_body, signed_body)
         if age and self.is_on_chain(body):
             # A former authority's signature counts only for an enrollment that it has signed.
             signed_range = self.chain.signed_changes[body.sequence]
-            if age > self.chain.open_signed(open_change, signed_range)[1]:
+            change, change_age = self.chain.open_signed(open_change, signed_range)
+            if age > change_age or not _has_enrolled(change, body):
                 raise ProtocolError("the body of an enrollment is from a former authority")
+        if source and source.node != body.node and self.chain.is_signer_retired(age):
+            return body.spec.index
         if body.node == self.own.node and not holder_list.holders:
             holder_list = HolderList((self.own,))
         index = body.spec.index

@@ -254,7 +254,7 @@ class EnrollmentExchange(ChangeExchange[PeerKey]):
         if len(listed := BitMap(decode_set(offer.indexes))) > self._free_bytes:
             raise ProtocolError(f"an offer lists over {self._free_bytes} enrollments")
         previous_indexes = store.indexes.copy()
-        indexes = listed | BitMap(store.add_body(body, offered) for body in offer.bodies)
+        indexes = listed | BitMap(store.add_body(body, offered, source) for body in offer.bodies)
         # The author of version 1 has a session with each holder. That of a later one may not.
         if offered.version > 1 and store.own in offered.holders:
             self._offer_list(store.indexes - previous_indexes, {*offered.holders} - {source})
