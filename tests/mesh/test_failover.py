@@ -191,6 +191,20 @@ def test_the_other_orphans_of_a_crashed_root_node_wait_for_the_standby():
         assert "census" not in [wave.kind for wave in list_waves(simulation, standby, start_time)]
 
 
+def test_at_level_1_only_the_standby_gets_a_transfer():
+    """Release 0.5.0 takes every transfer with an epoch for the standby's role."""
+    options = SimulationOptions(profile=LINK_PROFILES["datacenter"], first_level=1)
+    fleet = LightFleet(1600, 16, round_interval_seconds=0.2)
+    with Simulation(plan_light_fleet(fleet, options)) as simulation:
+        simulation.run_for(1.5)
+        transfers = [device.tree.succession for device in get_devices(simulation).values()]
+        assert {transfer.wait_milliseconds for transfer in transfers if transfer} == {0}
+        root_node = simulation.plan.placement.device_nodes[list_roots(simulation)[0]]
+        simulation.apply_action(StopNode(int(root_node), "crash"))
+        decision_count = count_decisions(simulation)
+        assert simulation.run_until(lambda: count_decisions(simulation) > decision_count, 2)
+
+
 def test_the_orphans_elect_a_root_if_the_standby_fails_too():
     with start_fleet(1600, 16) as simulation:
         simulation.run_for(1.5)

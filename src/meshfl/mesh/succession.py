@@ -28,6 +28,8 @@ MIN_HOP_COUNT = 8
 MIN_TREE_SECONDS = 5.0
 # About the CPU time of a wave. An orphan waits as long as a tree of its own would keep a node busy.
 WAVE_MILLISECONDS_PER_DEVICE = 0.1
+# A device of level 1 ignores RootTransfer.wait_milliseconds, and would become a second standby.
+ORPHAN_WAIT_LEVEL = 2
 
 
 def _names_standby(transfer: RootTransfer) -> bool:
@@ -45,10 +47,11 @@ class Succession:
     def plan_succession(self, failure_domain: int, head_epoch: int, node_size: int) -> None:
         """Call at the root after each epoch. `node_size` is the number of its node's devices."""
         if not self._waves.has_field_links:
-            wait_milliseconds = 1 + int(WAVE_MILLISECONDS_PER_DEVICE * node_size)
-            self._forward_transfer(
-                RootTransfer(failure_domain, head_epoch, False, wait_milliseconds)
-            )
+            if self._tree.get_protocol_level() >= ORPHAN_WAIT_LEVEL:
+                wait_milliseconds = 1 + int(WAVE_MILLISECONDS_PER_DEVICE * node_size)
+                self._forward_transfer(
+                    RootTransfer(failure_domain, head_epoch, False, wait_milliseconds)
+                )
             self._forward_transfer(RootTransfer(failure_domain, head_epoch))
             roster_size = self._tree.get_roster_size()
             # A subtree that has moved counts twice, and all of that excess may be in one branch.
