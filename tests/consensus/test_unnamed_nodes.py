@@ -112,3 +112,11 @@ def test_a_new_seal_omits_a_record_that_may_have_confirmed_an_earlier_boot():
     assert replica.can_renew_voucher([head, child], confirmed_number=child.number)
     replica.add_marker(child.record.nonce - 1)
     assert replica.can_extend_seal(child)
+
+
+@pytest.mark.parametrize(
+    ("own_indexes", "needs_name"),
+    [([255], True), ([256], False), (range(1020, 1024), True), (range(1024, 1028), False)],
+)
+def test_the_first_nodes_of_each_region_need_a_name(own_indexes, needs_name):
+    assert build_boot(UNNAMED_NODE, 7, True, BitMap(), own_indexes).needs_name == needs_name

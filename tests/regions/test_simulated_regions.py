@@ -2,6 +2,7 @@ import pytest
 
 from meshfl import api
 from meshfl.checker.verify import verify_entries, verify_histories
+from meshfl.faults.actions import StopNode
 from meshfl.protocol.history import Save
 from meshfl.simulator.light_fleet import LightFleet
 from tests.regions.support import write_towns
@@ -25,6 +26,19 @@ def test_each_region_trains_through_a_cut_that_leaves_no_majority_of_the_fleet()
         assert list_saving_regions(simulation, 5) == {"r1", "r2", "r3"}
         first, second, _ = (operator.nodes for operator in simulation.operators)
         cut_off_nodes(simulation, [*first, second[0]])
+        simulation.run_for(20)
+        assert list_saving_regions(simulation, 5) == {"r1", "r2", "r3"}
+    check_promises(simulation)
+
+
+def test_a_small_region_with_high_node_numbers_needs_only_its_majority(monkeypatch):
+    monkeypatch.setattr("meshfl.consensus.boots.NAMED_NODE_COUNT", 9)
+    with start_simulation(LightFleet(27, 27, 1, mean_degree=20, region_size=9)) as simulation:
+        simulation.run_for(5)
+        nodes = simulation.operators[-1].nodes
+        assert len(nodes) == 9 and nodes[4] >= 9
+        for node in nodes[:4]:
+            simulation.apply_action(StopNode(node, "crash"))
         simulation.run_for(20)
         assert list_saving_regions(simulation, 5) == {"r1", "r2", "r3"}
     check_promises(simulation)

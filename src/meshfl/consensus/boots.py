@@ -8,11 +8,12 @@ No record names a claim whose device voted as confirmed in its phase 1. That vot
 boot, so the claimant may be a copy that has stopped. Once a voter has accepted such a record, a new
 proposer must assume that it was decided, and can no longer count the running boot as confirmed.
 
-Naming 400,000 nodes would put megabytes on every radio link, so only the first nodes need a name.
-Any boot of an *unnamed* node can be confirmed; see meshfl.consensus.quorum.count_required_voters.
+Naming 400,000 nodes would put megabytes on every radio link, so only a region's first nodes need a
+name. Any boot of an *unnamed* node can be confirmed; see meshfl.consensus.quorum. Two boots of a
+node may disagree on that need: once a record names one, the other must claim the name too.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from pyroaring import AbstractBitMap
 
@@ -20,16 +21,22 @@ from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.protocol.boots import NamedBoot, NamedBoots, NodeBoot
 from meshfl.protocol.round_messages import MAX_CLAIM_COUNT, BootClaim
 
-# The nodes with lower numbers need a name, which takes about 17 bytes.
+# About this many nodes of a region need a name, which takes about 17 bytes.
 NAMED_NODE_COUNT = 1024
 FIELD_NAMED_NODE_COUNT = 256
 
 
 def build_boot(
-    node_number: int, nonce: int, has_field_links: bool, device_indexes: AbstractBitMap
+    node_number: int,
+    nonce: int,
+    has_field_links: bool,
+    device_indexes: AbstractBitMap,
+    own_indexes: Collection[int] = (),
 ) -> NodeBoot:
+    """Node numbers span all regions, whereas `own_indexes` count from 0 in the node's region."""
     named_count = FIELD_NAMED_NODE_COUNT if has_field_links else NAMED_NODE_COUNT
-    return NodeBoot(node_number, nonce, node_number < named_count, device_indexes)
+    is_early = bool(own_indexes) and min(own_indexes) < named_count * len(own_indexes)
+    return NodeBoot(node_number, nonce, node_number < named_count or is_early, device_indexes)
 
 
 def merge_claims(older: Iterable[BootClaim], newer: Iterable[BootClaim]) -> tuple[BootClaim, ...]:

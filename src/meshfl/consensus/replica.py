@@ -96,7 +96,7 @@ class ReplicaCore(Acceptor):
         before, or that is as new as `confirmed_number`, the head of a confirmed replica.
         """
         return bool(self._sealed_hashes) and (
-            self.boot.needs_name
+            self._is_named()
             or all(e.number >= confirmed_number or e.hash in self._sealed_hashes for e in epochs)
         )
 
@@ -190,6 +190,10 @@ class ReplicaCore(Acceptor):
     def _get_named_boot(self, epoch: Epoch) -> NamedBoot | None:
         return epoch.boots.get((self.boot.node_number, self.incarnation))
 
+    def _is_named(self) -> bool:
+        """A node's earlier boots may have needed no name, and can be confirmed until it has one."""
+        return self.boot.needs_name and self._get_named_boot(self.head) is not None
+
     def _admits_boot(self, epoch: Epoch) -> bool:
         if (named := self._get_named_boot(epoch)) is None:
             return not self.boot.needs_name
@@ -219,7 +223,7 @@ class ReplicaCore(Acceptor):
 
     def _build_grant(self, status: VoterStatus) -> Votes:
         roster = self.head.roster
-        is_unnamed = status <= VoterStatus.VOUCHED and not self.boot.needs_name
+        is_unnamed = status <= VoterStatus.VOUCHED and not self._is_named()
         if is_unnamed and (size := roster.intersection_cardinality(self.boot.device_indexes)):
             return Votes(encode_unnamed_vote(self.index, status, size, len(roster)), 1)
         return Acceptor._build_grant(self, status)
