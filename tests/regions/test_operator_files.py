@@ -71,6 +71,19 @@ def test_linking_two_regions_creates_a_border(create_towns):
     assert list_borders(fleet, "a") == list_borders(fleet, "b") == []
 
 
+@pytest.mark.parametrize("removal", ["revoke", "unlink"])
+def test_a_device_that_may_have_served_a_version_stays_in_its_region(create_towns, removal):
+    fleet = create_towns([4, 3], 2)
+    relay_id = fleet.towns[0][0]
+    fleet.run_command("device", "enroll", "leaf", "--neighbors", relay_id)
+    arguments = ("device", "revoke") if removal == "revoke" else ("link", "remove", "leaf")
+    fleet.run_command(*arguments, relay_id, "--force")
+    expected_files = read_operator_files(fleet)
+    with pytest.raises(InputError, match="'leaf' had a route in the region 'a'"):
+        fleet.run_command("link", "add", "leaf", fleet.towns[1][0])
+    assert read_operator_files(fleet) == expected_files
+
+
 def test_only_force_removes_the_last_route_between_regions(create_towns):
     bridges = [((town, 0), ((town + 1) % 3, 1)) for town in range(3)]
     fleet = create_towns([4] * 3, 12, bridges)

@@ -1,15 +1,16 @@
 """Routes enrollments, replacements, revocations and link changes to the regions of their devices.
 
 A device's region is fixed, and logs never merge: a link between two regions is a border link. The
-exception is an island that is too small to save a version, which joins the region it is linked to.
+exception is an island that has always been too small for a version. It joins the linked region.
 """
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import msgpack
 
 from meshfl.admin import enrollment, link_changes, revocation
 from meshfl.admin.borders import (
@@ -21,15 +22,18 @@ from meshfl.admin.borders import (
     list_border_links,
 )
 from meshfl.admin.enrollment import NewDevice
+from meshfl.admin.enrollment_bodies import list_single_changes
 from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.mesh_graph import build_mesh_graph
 from meshfl.admin.regional_changes import RegionalChanges
-from meshfl.admin.registry import OperatorState
+from meshfl.admin.registry import OperatorState, Registry
 from meshfl.client.regions import describe_regions
 from meshfl.client.status import format_names
-from meshfl.errors import FieldError
+from meshfl.errors import FieldError, InputError
+from meshfl.node.changes import Enrollment, LinkChange
 from meshfl.node.config import NodeEntry, is_provisioned, read_node_list
 from meshfl.protocol.records import HOLDER_COUNT
+from meshfl.protocol.settings import DeviceSpec
 from meshfl.readings.identifiers import map_spellings, normalize_identifier
 
 # Each node's files list all regions, and the count of regions fixes their blocks of node numbers.
@@ -133,6 +137,7 @@ def change_link(
         return LinkOutcome((first.region, second.region), {})
     for own, other in ((0, 1), (1, 0)) if is_added else ():
         if island := _find_small_island(states[own], device_ids[own]):
+            _check_unserved(states[own].registry, island.keys(), device_ids[own])
             entries = _move_island(states[own], island, states[other], device_ids[other])
             return LinkOutcome(((first, second)[other].region,) * 2, entries)
     change_border_links(changes, [(first, second)], is_added=is_added)
@@ -207,6 +212,23 @@ def _find_small_island(state: OperatorState, device_id: str) -> dict[int, list[i
         return {}
     links = graph.links[labels[graph.links[:, 0]] == labels[index]]
     return {i: links[links[:, 1] == i, 0].tolist() for i in dict.fromkeys([index, *members])}
+
+
+def _check_unserved(registry: Registry, island: Set[int], device_id: str) -> None:
+    """Each region numbers its own versions, so a move could lower the one that a device serves."""
+    specs = [
+        s for r in registry.nodes for s in msgpack.decode(r.initial_specs, type=list[DeviceSpec])
+    ]
+    changes = list(list_single_changes(registry))
+    specs += [change.spec for change in changes if isinstance(change, Enrollment)]
+    links = [change.devices for change in changes if isinstance(change, LinkChange)]
+    links += [(spec.index, neighbor) for spec in specs for neighbor in spec.neighbors]
+    if any((first in island) != (second in island) for first, second in links):
+        raise InputError(
+            f"{device_id!r} had a route in the region {registry.region.name!r}, and may have "
+            "served higher versions than another region has, so nothing was changed; link it to a "
+            "device of its own region, or revoke it and enroll it in the other as a new device"
+        )
 
 
 def _move_island(
