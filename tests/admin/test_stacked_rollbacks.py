@@ -7,7 +7,7 @@ import pytest
 from meshfl.admin import control, recovered_models, recovered_policy
 from meshfl.admin.registry import Generation, SourceEpoch
 from meshfl.errors import MeshflError
-from meshfl.protocol.policy import LinkedDirective, Policy, Rollback
+from meshfl.protocol.policy import LinkedDirective, Policy, Rollback, Withdrawal
 from meshfl.protocol.records import NO_EPOCH, ClusterEntry, Version, build_epoch
 from meshfl.protocol.settings import FleetSettings
 
@@ -20,6 +20,35 @@ def test_recover_selects_the_newest_pending_rollback_with_a_model(monkeypatch, m
     policy = Policy(rollbacks=(Rollback("c1", 2), Rollback("c1", 3), Rollback("c2", 2)))
     source = recovered_models.select_source(Version("c1", 5, 4), policy, [], [], {})
     assert source == (expected, models[expected])
+
+
+def build_survivor(monkeypatch, models):
+    """Return a survivor with `models`, by version of the cluster "c1"."""
+
+    def find_saved_model(_, cluster_id, version):
+        return models.get(version) if cluster_id == "c1" else None
+
+    def limit_models(survivor, max_version):
+        version = max(key for key in models if key <= (max_version or key))
+        return SimpleNamespace(newest_models={"c1": (version, models[version])})
+
+    monkeypatch.setattr(recovered_models, "find_saved_model", find_saved_model)
+    monkeypatch.setattr(recovered_models, "limit_models", limit_models)
+    return limit_models(None, None)
+
+
+def test_recover_finds_the_target_of_a_rollback_that_a_generation_has_renamed(monkeypatch):
+    survivor = build_survivor(monkeypatch, {2: b"target", 5: b"withdrawn"})
+    policy = Policy(rollbacks=(Rollback("g6417d5ff-1", 2),))
+    source = recovered_models.select_source(Version("g6417d5ff-1"), policy, [survivor], [], {})
+    assert source == (2, b"target")
+
+
+def test_a_rollback_after_a_generation_withdraws_the_versions_of_the_former_cluster(monkeypatch):
+    survivor = build_survivor(monkeypatch, {2: b"target", 5: b"withdrawn"})
+    policy = Policy(withdrawals=(Withdrawal("g6417d5ff-1", 2, 10**12),))
+    source = recovered_models.select_source(Version("c1", 5, 4), policy, [survivor], [], {})
+    assert source == (2, b"target")
 
 
 def test_the_failure_of_another_rollback_does_not_imply_an_unchanged_model(monkeypatch, tmp_path):

@@ -64,8 +64,10 @@ def _find_unwithdrawn(
     max_version = math.inf
     for withdrawal in reversed(policy.withdrawals):
         # A later rollback may have returned to a version from before this one.
-        is_ancestor = (
-            withdrawal.cluster_id == head.cluster_id and withdrawal.last_version < max_version
+        is_ancestor = withdrawal.last_version < max_version
+        # It may have been committed under another identifier, after a generation.
+        is_ancestor &= get_cluster_number(withdrawal.cluster_id) == get_cluster_number(
+            head.cluster_id
         )
         if is_ancestor and source and source[0] <= withdrawal.last_version:
             max_version = withdrawal.target_version
@@ -156,8 +158,21 @@ def _find_head(survivors: Sequence[Survivor], head: Version) -> Source | None:
     return None
 
 
+def find_rollback_model(
+    survivors: Sequence[Survivor], cluster_id: str, version: int
+) -> bytes | None:
+    """A generation may have renamed the cluster since `version`, whose number is unique in it."""
+    known_ids = {key for survivor in survivors for key in survivor.newest_models}
+    number = get_cluster_number(cluster_id)
+    former_ids = sorted(
+        key for key in known_ids - {cluster_id} if get_cluster_number(key) == number
+    )
+    models = (find_saved_model(survivors, key, version) for key in (cluster_id, *former_ids))
+    return next(filter(None, models), None)
+
+
 def _find_version(survivors: Sequence[Survivor], cluster_id: str, version: int) -> Source | None:
-    model = find_saved_model(survivors, cluster_id, version)
+    model = find_rollback_model(survivors, cluster_id, version)
     return (version, model) if model else None
 
 

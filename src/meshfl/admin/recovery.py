@@ -39,7 +39,12 @@ from meshfl.admin.generations import (
     write_fleet_id,
     write_generations,
 )
-from meshfl.admin.recovered_models import format_cluster_prefix, list_taken_rollbacks, select_source
+from meshfl.admin.recovered_models import (
+    find_rollback_model,
+    format_cluster_prefix,
+    list_taken_rollbacks,
+    select_source,
+)
 from meshfl.admin.recovered_policy import list_rollback_versions, recover_policy
 from meshfl.admin.registry import (
     Generation,
@@ -53,7 +58,6 @@ from meshfl.admin.survivors import (
     Survivor,
     adopt_surviving_changes,
     convert_directory,
-    find_saved_model,
     limit_models,
     list_devices,
     list_reported_members,
@@ -142,10 +146,12 @@ def recover_fleet(
         first_epoch = choose_first_epoch(operator.registry, highest_epoch)
         directives = operator.registry.build_change_log().directives
         settings = operator.registry.nodes[0].config.settings
-        find_model = partial(find_saved_model, survivors)
+        find_model = partial(find_rollback_model, survivors)
         policy = recover_policy(newest_epoch, directives, settings, first_epoch)
         requested = tuple(Rollback(*item) for item in source_versions.items())
-        policy = replace(policy, rollbacks=policy.rollbacks + requested)
+        # No version from before a change of the model can be served.
+        rollbacks = (r for r in policy.rollbacks + requested if r.version >= policy.min_version)
+        policy = replace(policy, rollbacks=tuple(rollbacks))
         targets = list_rollback_versions(policy, find_model)
         source = SourceEpoch(
             source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads, targets
