@@ -146,4 +146,4 @@ has not been traced.
 ## 20,000 schedules for release 0.5.0
 
 At d30965e1, seeds 800,000 to 819,999 ran with the compiled build. One failed, seed 816370, which also fails at 26106f47. A device that was enrolled during a flapping cut voted as empty in epochs 6 to 8, was
-confirmed by epoch 8, and first served version 9, one round beyond the bound. Why epoch 7 did not confirm it was not traced. It is a known issue with a strict xfail.
+confirmed by epoch 8, and first served version 9, one round beyond the bound. Why epoch 7 did not confirm it was not traced. [It is fixed now](bugs/enrolled-during-flapping-cut.md).

@@ -83,7 +83,7 @@ class JoinRelay:
         """A device that starts during a round commits 2 epochs before its first collect wave."""
         self._commit_count += 1
         has_missed = self._commit_count + membership.has_asked > 2
-        has_missed |= was_cut_off and self._port.has_field_links and bool(head.model_masks)
+        has_missed |= was_cut_off and bool(head.model_masks)
         if has_missed and membership.choose_target(head):
             joiners = {membership.cluster_index: encode_runs(BitMap([self._port.index]))}
             if height := self._waves.measure_subtree()[1]:
