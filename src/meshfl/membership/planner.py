@@ -21,14 +21,15 @@ from meshfl.clustering.partition import (
 )
 from meshfl.clustering.renewal import plan_renewal
 from meshfl.consensus.events import ProposeRecord
-from meshfl.consensus.quorum import Tally
+from meshfl.consensus.quorum import NO_DEVICES, Tally
 from meshfl.membership.choices import decode_vote_sets
 from meshfl.membership.drift import DriftMonitor, is_too_small, may_repartition
 from meshfl.membership.locks import Lock, get_lock, select_locked_ids, select_omitted_ids
 from meshfl.membership.member_entries import Attendance, plan_members
-from meshfl.membership.table_updates import select_unlabeled
+from meshfl.membership.table_updates import select_labeled, select_unlabeled
 from meshfl.membership.wire.reports import Survey
 from meshfl.protocol.answers import CollectAnswer, get_survey
+from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry, Epoch, Version
 from meshfl.protocol.votes import Votes
@@ -76,7 +77,9 @@ class MembershipPlanner:
         self.awaits_labels = present.intersect(select_unlabeled(record.member_table))
         if self.awaits_labels:
             return MembershipPlan(record, None)
-        partition = self.plan_new_partition(head, record, inputs.answer, len(present), resumed_ids)
+        partition = self.plan_new_partition(
+            head, record, inputs.answer, len(present), resumed_ids, inputs.excluded
+        )
         return MembershipPlan(record, partition and set_estimate_epoch(partition, head.number))
 
     def _build_record(self, head: Epoch, inputs: MembershipInputs) -> ProposeRecord:
@@ -110,6 +113,7 @@ class MembershipPlanner:
         answer: CollectAnswer,
         present_count: int,
         resumed_ids: Container[str | None],
+        revoked: AbstractBitMap = NO_DEVICES,
     ) -> bytes | None:
         """Return the partition that `answer` calls for, if any."""
         survey = get_survey(answer)
@@ -139,6 +143,7 @@ class MembershipPlanner:
         partition = partition or _remove_small_clusters(
             record,
             resumed_ids,
+            revoked,
             is_surveyed=survey.summary is not None,
             needs_version=needs_version,
         )
@@ -179,6 +184,7 @@ def _add_conductances(entries: Sequence[ClusterEntry], survey: Survey) -> tuple[
 def _remove_small_clusters(
     record: ProposeRecord,
     resumed_ids: Container[str | None],
+    revoked: AbstractBitMap,
     *,
     is_surveyed: bool,
     needs_version: bool,
@@ -187,8 +193,8 @@ def _remove_small_clusters(
 
     A survey keeps one whose third signature belongs to a member of another cluster. A frozen one
     stays until a device needs a version, since a restarted member could not serve its model again.
-    After `recover`, lost members may still rejoin. So a cluster without a version then ends only if
-    a survey could restore it, or if the operator has resumed it since.
+    After `recover`, the lost members that are not `revoked` may still rejoin. While it has any, a
+    cluster without a version ends only if a survey could restore it, or after `fleet resume`.
     """
     policy, entries = record.policy, record.clusters
     frozen = [get_lock(entry, policy) is Lock.FROZEN for entry in entries]
@@ -198,7 +204,8 @@ def _remove_small_clusters(
     )
     kept = []
     for index, entry in enumerate(entries):
-        if not entry.head.round and (frozen[index] or not can_split):
+        lost = select_labeled(record.member_table, FORMER_MEMBER_OFFSET + index) - revoked
+        if lost and not entry.head.round and (frozen[index] or not can_split):
             may_end = entry.head.cluster_id in resumed_ids and not frozen[index]
         else:
             may_end = needs_version if frozen[index] or policy.is_frozen else is_surveyed
