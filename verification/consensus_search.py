@@ -92,6 +92,8 @@ class Scope(NamedTuple):
     unnamed_count: int = 0
     # By proposer, the devices that it knows as destroyed; None if it has no statement.
     destroyed: tuple = (None, None)
+    # Once a generation's record exists, a quorum has its statement, and so has each new phase 1.
+    stores_statement: bool = False
     has_old_disks: bool = True
     # No voter learns that a record was abandoned, as if its proposer had crashed.
     loses_abandonment: bool = False
@@ -171,6 +173,15 @@ SCOPES = {
     "stale_generation": Scope(
         prepare_count=4, epoch_count=2, restart_count=1, destroyed=((2,), None), turns=(0, 1, 1, 0)
     ),
+    "stored_statement": Scope(
+        prepare_count=4,
+        epoch_count=3,
+        destroyed=((2,), None),
+        stores_statement=True,
+        has_old_disks=False,
+        loses_abandonment=True,
+        turns=(0, 1, 1, 1),
+    ),
     "interleaved": Scope(is_interleaved=True),
     "interleaved_duel": Scope(prepare_count=3, is_interleaved=True),
     "interleaved_disks": Scope(restart_count=1, is_interleaved=True),
@@ -212,6 +223,7 @@ class State(NamedTuple):
     old_disks: frozenset = frozenset()
     prepare_count: int = 0
     restart_count: int = 0
+    is_statement_stored: bool = False
 
 
 class ViolationError(Exception):
@@ -542,7 +554,7 @@ class Search:
             if head.record.ancestor_count < self.scope.epoch_count:
                 nonce = (2 * (10 * proposer + state.prepare_count + 1) + proposer) * NONCE_STRIDE
                 installed = FrozenBitMap(self.scope.installed if proposer == 0 else ())
-                resumption = self._build_resumption(proposer)
+                resumption = self._build_resumption(0 if state.is_statement_stored else proposer)
                 event = events.StartPrepare(head, promised, nonce, installed, None, resumption)
                 machine, ready = self._step_object(state.proposers[proposer], self._intern(event))
                 started = self._set_proposer(state, proposer, machine, self._intern(ready.request))
@@ -654,6 +666,8 @@ class Search:
                 raise ViolationError(f"{label}, and displaces a confirmed voter")
             epoch_hash = ready.proposed.hash
             successor = successor._replace(proposed_hashes=state.proposed_hashes | {epoch_hash})
+            if self.scope.stores_statement and ready.proposed.starts_generation:
+                successor = successor._replace(is_statement_stored=True)
             # Any boot that precedes the record may hold a marker, whether or not it voted.
             marker = "add_marker", ready.proposed.record.nonce - 1
             for index in range(len(state.voters)):

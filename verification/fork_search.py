@@ -19,7 +19,8 @@ from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.consensus import events, forks
 from meshfl.consensus.forks import ForkState
-from meshfl.consensus.proposer import MIN_GAP, Proposer
+from meshfl.consensus.generations import MIN_GAP
+from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import VoterStatus, encode_vote, merge_vote_sets
 from meshfl.protocol.records import NO_BALLOT, build_epoch
 from meshfl.protocol.votes import Votes

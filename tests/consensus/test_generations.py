@@ -7,7 +7,12 @@ from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.consensus.events import ProposeRecord, Resumption, StartPrepare, VotesReceived
 from meshfl.consensus.forks import is_conflicting
-from meshfl.consensus.generations import rank_generation_ballot, supersedes_epoch
+from meshfl.consensus.generations import (
+    MIN_GAP,
+    outlasts_epoch,
+    rank_generation_ballot,
+    supersedes_epoch,
+)
 from meshfl.consensus.next_record import find_next_record_error
 from meshfl.consensus.promises import merge_votes
 from meshfl.consensus.proposer import Proposer
@@ -242,6 +247,18 @@ def test_an_undecided_generation_resets_no_later_training(resumption, later_resu
         assert epoch.starts_generation == (resumption is None and nonce == 230)
         head = epoch
     assert voters.replicas[0].accepted is None
+
+
+@pytest.mark.parametrize(("revoked_count", "is_kept"), [(0, False), (1, True)])
+def test_only_further_revocations_let_a_generation_outlast_another(revoked_count, is_kept):
+    """The other generation drew a lower number, and has admitted a device since."""
+    parent = extend_chain(build_epoch(0, range(3)), 1)
+    number = FIRST_EPOCH + MIN_GAP
+    other = extend_chain(parent, 2, number, "g1", starts_generation=True)
+    later = build_epoch(number + 1, range(4), b"", other.record.clusters, other, 3)
+    number += MIN_GAP - 1 + 2 * MIN_GAP * revoked_count
+    stale = extend_chain(parent, 4, number, "h1", starts_generation=True)
+    assert outlasts_epoch(stale, later) == is_kept
 
 
 def test_a_generation_is_recovered_if_the_quorum_needs_its_holder():

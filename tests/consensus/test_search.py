@@ -27,6 +27,7 @@ from verification.consensus_search import SCOPES, Search
         ("one_halved_vote", {"confirmed_successor", "recovery"}),
         ("all_unnamed", {"confirmed_successor", "recovery"}),
         ("statement", {"survivors", "skipped", "recovery"}),
+        ("stored_statement", {"recovery", "new_record"}),
     ],
 )
 def test_no_state_has_a_violation(scope, expected_outcomes):
@@ -85,6 +86,11 @@ def test_seeded_bug_breaks_the_start_of_a_generation(seed_bug, scope, turns, exp
     with seed_bug():
         _, steps = Search(SCOPES[scope]._replace(turns=turns)).find_violation()
     assert expected_text in steps[-1]
+
+
+def test_a_statement_that_only_its_proposer_holds_lets_a_generation_reset_training():
+    _, steps = Search(SCOPES["stored_statement"]._replace(stores_statement=False)).find_violation()
+    assert "continues the former generation" in steps[-1]
 
 
 def test_a_claim_that_is_named_beside_a_confirmed_boot_displaces_it():

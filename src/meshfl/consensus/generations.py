@@ -21,8 +21,11 @@ they cannot recover a record with versions. The skipped record may have been dec
   learns it. That acceptor accepts no record but the first of a generation, and reports it above
   all others. So the former generation cannot continue behind it, whatever its ballots.
 - Only another generation's first record replaces an abandoned one. An acceptor forgets its own
-  once it learns that another generation has started with the same roster. With another roster, the
-  two could continue on disjoint majorities.
+  once it learns of another generation with the same statement and revocations, or with the same
+  roster. Otherwise the two could continue on disjoint majorities, and the higher one must prevail.
+
+A voter answers the phase 1 that creates a first record only once it has stored the statement. So
+every later quorum has the statement too, and the former generation does not resume without it.
 
 Recovering a first record that skips the head would undo the epochs since its parent. So if the
 voters that have accepted no such record are a quorum by themselves, the proposer starts a higher
@@ -30,11 +33,24 @@ generation from the head, as it could if a statement had arrived and the other v
 Otherwise the record may have been decided, and is recovered.
 """
 
+from meshfl.consensus.events import Resumption
 from meshfl.consensus.forks import is_conflicting
 from meshfl.protocol.records import Ballot, Epoch
 
+# A gap has between this many and twice as many epoch numbers: 14 years of 15-minute rounds.
+MIN_GAP = 500_000
 # Exceeds the first element of any ballot.
 _RANK_OFFSET = 1 << 40
+
+
+def compute_generation_floor(resumption: Resumption | None, head: Epoch) -> int:
+    """Return the number above which a generation must start after `head`, or 0 if none is due.
+
+    Each revocation lowers the survivor quorum, which may then miss a decided generation.
+    """
+    if resumption is None or head.number >= resumption.first_epoch:
+        return 0
+    return resumption.first_epoch + 2 * MIN_GAP * len(resumption.revoked)
 
 
 def rank_generation_ballot(ballot: Ballot) -> Ballot:
@@ -51,7 +67,12 @@ def supersedes_epoch(first: Epoch, epoch: Epoch) -> bool:
 def outlasts_epoch(accepted: Epoch, epoch: Epoch) -> bool:
     """Return whether the record `accepted` stays accepted when its acceptor learns `epoch`."""
     parent_number, gaps = accepted.record.last_gap[0], epoch.record.lineage.generation_gaps
-    is_replaced = any(high > parent_number for _, high in gaps) and epoch.roster == accepted.roster
+    # The numbers of two first records with one floor differ by less than MIN_GAP.
+    is_replaced = any(
+        (high > parent_number and epoch.roster == accepted.roster)
+        or (low >= parent_number and accepted.number - high < MIN_GAP)
+        for low, high in gaps
+    )
     return supersedes_epoch(accepted, epoch) and not is_replaced
 
 
