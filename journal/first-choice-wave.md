@@ -13,6 +13,17 @@ a count was thus a number without names. That gave [minorities that trained, and
 
 A device that misses the choice wave is no member, and joins like a new one. So it cannot make a count too low.
 
+## Cost
+
+Time to model on `wisun-150-imperfect`, simulated once each with `python -m benchmarks.radio_field --meshes regional --devices N --seeds 1 --first-seed 41 --conditions restarts+surveyed --intervals 0 --warm-up-minutes 6`:
+
+| Devices in one log | Before | With the wave |
+|---|---|---|
+| 2,000 | 54 s | 61 s |
+| 12,500 | 91 s | 112 s |
+
+An [earlier prototype](complete-member-table.md) took 145 instead of 107 s with 20,000. Later rounds no longer carry labels, and fleets of up to 8,192 devices on stream links always had the wave.
+
 ## Fleets with an incomplete table
 
 The labels `SELF_ASSIGNED` and `UNKNOWN` stay readable, and each count keeps its unlabeled remainder, also through a generation. An upgraded device reports the cluster on its

@@ -78,8 +78,8 @@ BUGS = {
     ),
     "counted_after_missed_repartition": Bug(
         "membership/membership.py",
-        " and counted_id in (partition_id, *carried_ids)",
-        "",
+        "self.is_counted and is_current",
+        "self.is_counted",
         "simulator/test_membership.py",
     ),
     "forgotten_blank_disk": Bug(

@@ -15,7 +15,7 @@ from meshfl.simulator.light_fleet import (
 )
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
-from verification import unsafe_variants
+from verification import seeded_bugs, unsafe_variants
 from verification.split_cluster import CUT, ROUND_INTERVAL_SECONDS, count_forks
 
 FLEET = LightFleet(device_count=40, node_count=4)
@@ -100,3 +100,10 @@ def test_a_cut_forks_the_simple_design():
         simulation.run_for(CUT.duration_seconds)
     _, forked_count, _ = count_forks(simulation.entries)
     assert forked_count
+
+
+@pytest.mark.parametrize("name", seeded_bugs.BUGS)
+def test_each_bug_of_the_script_applies_to_the_source_and_names_its_tests(name):
+    bug = seeded_bugs.BUGS[name]
+    compile(seeded_bugs.seed_bug(bug), bug.source_path, "exec")
+    assert (seeded_bugs.REPOSITORY / "tests" / bug.test_path).is_file()

@@ -143,6 +143,44 @@ def test_generations_are_checked_separately():
     assert get_rules(verify_entries(build_history() + DEFECTS["halted"] + recovered)) == {"halted"}
 
 
+def build_rounds_without_device_4(**head_fields):
+    def change_head(event):
+        heads = tuple(replace(head, **head_fields) for head in event.heads)
+        return replace(event, heads=heads)
+
+    entries = [entry for number in range(4, 8) for entry in build_epoch(number, range(4))]
+    return [
+        replace(e, event=change_head(e.event)) if type(e.event) is events.Propose else e
+        for e in entries
+    ]
+
+
+@pytest.mark.parametrize(("stop_time", "expected_rules"), [(6.5, set()), (7.5, {"final_lag"})])
+def test_a_device_lags_only_behind_the_rounds_before_its_stop(stop_time, expected_rules):
+    entries = build_history() + build_rounds_without_device_4()
+    entries += build_entries(events.Stop(), [4], stop_time)
+    assert get_rules(verify_entries(entries, faults_end_time=3.5)) == expected_rules
+
+
+@pytest.mark.parametrize("cluster_id", ["m7-1", "c2"])
+def test_a_device_on_a_former_chain_lags_behind_its_successor(cluster_id):
+    entries = build_history() + build_rounds_without_device_4(cluster_id=cluster_id)
+    entries += build_entries(events.Stop())
+    assert "final_lag" in get_rules(verify_entries(entries, faults_end_time=3.5))
+
+
+def test_a_frozen_cluster_is_not_stuck():
+    entries = change_events(build_history(), events.Propose, frozen_ids=("c1",))
+    assert verify_entries(entries, faults_end_time=3.5).passed
+
+
+def test_only_the_newest_generation_is_incomplete_without_an_epoch():
+    idle = change_events(build_boot(0, 0), events.Boot, fleet_id="idle")
+    recovered = change_events(build_history(), events.Boot, fleet_id="recovered")
+    assert verify_entries(build_history() + idle).status == "incomplete"
+    assert verify_entries(build_history() + idle + recovered).passed
+
+
 def test_liveness_after_faults_end():
     assert get_rules(verify_entries(build_history(), faults_end_time=3.5)) == {"stuck"}
     restarted = build_history() + build_boot(4, 3)

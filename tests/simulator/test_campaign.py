@@ -3,9 +3,13 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pytest
+from msgspec import structs
 from pyroaring import FrozenBitMap
 
 from meshfl.consensus.events import Resumption
+from meshfl.membership.generation_plan import plan_generation
+from meshfl.protocol.member_table import UNCOUNTED
+from meshfl.protocol.records import Version
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation
 from meshfl.simulator.directives import has_directives
@@ -105,16 +109,36 @@ def test_an_update_that_counts_twice_is_found(monkeypatch):
 
 
 def test_a_generation_without_a_statement_is_found(monkeypatch):
-    monkeypatch.setattr("meshfl.device.proposer.find_first_epoch", lambda _: 10**6)
-    assert "without a statement" in dict(run_seed(1).failures)["no_statement"]
+    monkeypatch.setattr("meshfl.device.resumption.find_first_epoch", lambda _: 10**6)
+    assert "without a signed statement" in dict(run_seed(1).failures)["no_statement"]
 
 
 def test_a_survivor_set_that_omits_an_unrevoked_device_is_found(monkeypatch):
     def build_resumption(first_epoch, revoked):
         return Resumption(first_epoch, FrozenBitMap([*revoked, *range(0, 1000, 10)]))
 
-    monkeypatch.setattr("meshfl.device.proposer.Resumption", build_resumption)
+    monkeypatch.setattr("meshfl.device.resumption.Resumption", build_resumption)
     assert "not revoked" in dict(run_seed(STORM_SEED).failures)["no_statement"]
+
+
+@pytest.mark.parametrize(
+    ("forget_state", "expected_rule"),
+    [
+        (lambda e: structs.replace(e, member_count=0), "forgotten_members"),
+        (lambda e: structs.replace(e, head=Version(e.head.cluster_id)), "forgotten_model"),
+    ],
+    ids=["members", "models"],
+)
+def test_a_generation_that_forgets_is_found(forget_state, expected_rule, monkeypatch):
+    def plan_faulty_generation(*arguments):
+        record = plan_generation(*arguments)
+        clusters = tuple(map(forget_state, record.clusters))
+        is_empty = not any(entry.member_count for entry in clusters)
+        table = bytes([UNCOUNTED]) * len(record.member_table) if is_empty else record.member_table
+        return structs.replace(record, clusters=clusters, member_table=table)
+
+    monkeypatch.setattr("meshfl.device.proposer.plan_generation", plan_faulty_generation)
+    assert expected_rule in dict(run_seed(STORM_SEED).failures)
 
 
 def run_sampled_case(seed):
@@ -150,6 +174,5 @@ def test_unmarked_backups_of_an_earlier_roster_are_found(monkeypatch):
     assert "version_fork" in dict(run_seed(8).failures)
 
 
-@pytest.mark.xfail(strict=True, reason="a new device is confirmed one epoch late")
 def test_a_device_enrolled_during_a_flapping_cut_serves_within_three_rounds():
     assert run_seed(816370).failures == []

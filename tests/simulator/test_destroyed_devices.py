@@ -31,10 +31,10 @@ SURVIVING_NODES, LOST_NODES = NODES[:7], NODES[7:]
 ALL_PROFILES = pytest.mark.parametrize("profile", ROUND_SECONDS)
 
 
-def start_fleet(profile="lan", seed=0, group_count=2):
+def start_fleet(profile="lan", seed=0, group_count=2, **options):
     seconds = ROUND_SECONDS[profile]
     fleet = LightFleet(60, len(NODES), group_count, mean_degree=20, round_interval_seconds=seconds)
-    simulation = start_simulation(fleet, profile, seed)
+    simulation = start_simulation(fleet, profile, seed, **options)
     run_rounds(simulation, 4)
     return simulation
 
@@ -224,7 +224,7 @@ def test_a_generation_that_one_node_has_accepted_undoes_no_later_training(profil
         root = int(wait_for_event(simulation, lambda e: type(e) is Propose).node.split("-")[1])
         others = [node for node in NODES if node != root]
         cut_off_nodes(simulation, [root])
-        monkeypatch.setattr("meshfl.device.proposer.find_first_epoch", lambda directives: 0)
+        monkeypatch.setattr("meshfl.device.resumption.find_first_epoch", lambda directives: 0)
         stop_nodes(simulation, set(SURVIVING_NODES) - {root})
         start_nodes(simulation, others, "old")
         saves = run_rounds(simulation, 15, Save)
@@ -317,6 +317,8 @@ def test_a_freeze_and_a_pending_rollback_apply_to_the_renamed_clusters():
         simulation.issue_directive(0, Rollback("c2", target.version))
         declare_nodes(simulation)
         saves = [entry.event for entry in run_rounds(simulation, 15, Save)]
+        [withdrawal] = get_newest_epoch(simulation).record.policy.withdrawals
+    assert withdrawal.target_version == target.version and withdrawal.last_version > EPOCH_STRIDE
     assert {s.model_hash for s in saves if s.cluster_id.endswith("1")} == {frozen_hash}
     assert next(s.model_hash for s in saves if s.cluster_id.endswith("2")) == target.model_hash
     check_promises(simulation)

@@ -7,7 +7,7 @@ from typing import Generic, TypeVar
 
 from pyroaring import AbstractBitMap, BitMap
 
-from meshfl.protocol.history import Commit, Decide, Entry, Propose, Save, Serve
+from meshfl.protocol.history import Commit, Decide, Entry, Propose, Save, Serve, Statement
 
 EventT = TypeVar("EventT")
 Ballot = tuple[int, int]
@@ -62,6 +62,9 @@ class Evidence:
         self.ineligible: dict[int, BitMap] = defaultdict(BitMap)
         # By partition hash, the devices that chose a cluster in it.
         self.choosers: dict[str, AbstractBitMap] = {}
+        self.statements: set[Statement] = set()
+        # The nodes with a boot of a release that recorded no statements.
+        self.nodes_without_statements: set[str] = set()
         self.decisions: EventIndex[Decide] = EventIndex()
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()

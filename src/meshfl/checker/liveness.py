@@ -1,5 +1,6 @@
 """Rules on progress: connected devices keep up, and the fleet resumes once faults have ended."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
@@ -10,7 +11,8 @@ from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence
 from meshfl.checker.replay import NodeReplay
 from meshfl.checker.verdict import Findings
-from meshfl.protocol.history import Commit
+from meshfl.protocol.history import Commit, Propose, Serve
+from meshfl.protocol.records import get_cluster_number
 
 MAX_LAG_ROUNDS = 3
 # The limit for devices that keep up with the epochs, but miss the waves that count their answers.
@@ -110,21 +112,21 @@ def check_recovery(
     findings: Findings,
 ) -> None:
     """Check the final state of a run that had time to recover after `faults_end_time`."""
-    serves = evidence.serves
-    head_rounds: dict[str, int] = {}
-    if log.records:
-        head_rounds = {head.cluster_id: head.round for head in log.records[max(log.records)].heads}
+    serves, cluster_ids = evidence.serves, {"the fleet"}
+    if last := log.records.get(max(log.records, default=0)):
+        cluster_ids = {head.cluster_id for head in last.heads}.difference(last.frozen_ids or ())
     active_clusters = {
         save.cluster_id
         for save in evidence.saves.devices
         if evidence.saves.get_entry(save).time > faults_end_time
     }
-    if stuck := sorted((head_rounds.keys() or {"the fleet"}) - active_clusters):
+    if stuck := sorted(cluster_ids - active_clusters):
         message = f"{', '.join(stuck)} saved no version after faults ended at {faults_end_time}"
         findings.add_violation("liveness", "stuck", message)
 
-    unchecked = BitMap()
+    unchecked, stop_times = BitMap(), dict[int, float]()
     for replay in replays:
+        stop_times |= replay.stop_times
         running = find_running_devices(replay, faults_end_time)
         unchecked |= running & replay.serving
         if idle := running - replay.serving:
@@ -133,12 +135,34 @@ def check_recovery(
     for serve in sorted(serves.devices, key=lambda event: -event.version):
         devices = serves.devices[serve] & unchecked
         unchecked -= devices
-        lag_rounds = head_rounds.get(serve.cluster_id, 0) - serve.round
-        if devices and lag_rounds > MAX_LAG_ROUNDS:
-            device = devices.min()
-            message = f"device index {device} ends {lag_rounds} rounds behind {serve.cluster_id}"
-            entry = serves.get_entry(serve, evidence.get_node(device))
-            findings.add_violation("P4", "final_lag", message, entry, device=device)
+        if not devices or (record := _find_record_beyond_lag(log, serve)) is None:
+            continue
+        # A device cannot follow the rounds after its own stop.
+        time = evidence.proposals.get_entry(record).time
+        if lagging := [device for device in devices if stop_times.get(device, math.inf) > time]:
+            message = (
+                f"device index {lagging[0]} ends at round {serve.round} of {serve.cluster_id}, "
+                f"over {MAX_LAG_ROUNDS} rounds behind epoch {record.epoch}"
+            )
+            entry = serves.get_entry(serve, evidence.get_node(lagging[0]))
+            findings.add_violation("P4", "final_lag", message, entry, device=lagging[0])
+
+
+def _find_record_beyond_lag(log: EpochLog, serve: Serve) -> Propose | None:
+    """Return the first record that is over MAX_LAG_ROUNDS rounds ahead of `serve`, if any.
+
+    After a rename, the rounds under the new identifier count, and after a merge those of all.
+    """
+    lag_rounds, number = 0, get_cluster_number(serve.cluster_id)
+    for record in (record for record in log.records.values() if record.epoch > serve.version):
+        heads = [head for head in record.heads if get_cluster_number(head.cluster_id) == number]
+        if heads and heads[0].cluster_id == serve.cluster_id:
+            lag_rounds = heads[0].round - serve.round
+        else:
+            lag_rounds += all(head.version == record.epoch for head in heads or record.heads)
+        if lag_rounds > MAX_LAG_ROUNDS:
+            return record
+    return None
 
 
 def find_running_devices(replay: NodeReplay, faults_end_time: float) -> BitMap:

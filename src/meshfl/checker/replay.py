@@ -63,6 +63,7 @@ class NodeReplay:
         self._handlers: dict[type, Callable[[Entry, Any], None]] = {
             history.Boot: self._apply_boot,
             history.Provision: self._apply_provision,
+            history.Statement: lambda entry, event: evidence.statements.add(event),
             history.Start: self._apply_start,
             history.Stop: self._apply_stop,
             history.Persist: self._apply_persist,
@@ -124,6 +125,8 @@ class NodeReplay:
                 f"the history of {entry.node} has format version {event.format_version}, expected "
                 f"{history.HISTORY_FORMAT_VERSION}; verify it with the meshfl that wrote it"
             )
+        if not event.records_statements:
+            self._evidence.nodes_without_statements.add(entry.node)
         self.mark_truncation()
         self.commit_time, self.is_unnamed = entry.time, event.is_unnamed
         self.running.clear()

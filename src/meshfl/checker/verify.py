@@ -21,6 +21,7 @@ from meshfl.checker.files import (
     map_region_files,
     read_histories,
 )
+from meshfl.checker.generations import UNVERIFIED_CLAIM, check_statements
 from meshfl.checker.liveness import check_connected_lag, check_recovery, check_unserved_devices
 from meshfl.checker.members import check_member_counts
 from meshfl.checker.replay import NodeReplay
@@ -112,6 +113,8 @@ def _check_generations(
     for older, newer in combinations([*earlier, newest], 2):
         check_generation_names(older.evidence, newer.evidence, newer.findings)
     verdicts = [generation.check_promises(None) for generation in earlier]
+    # A generation that never had a quorum claims nothing.
+    verdicts = [verdict for verdict in verdicts if verdict.epoch_count or verdict.violations]
     return merge_verdicts([*verdicts, newest.check_promises(faults_end_time)])
 
 
@@ -133,6 +136,7 @@ class Generation:
             replay.mark_end()
         log = EpochLog(evidence, findings)
         log.check_epochs()
+        check_statements(evidence, log, findings)
         check_versions(evidence, log, findings)
         check_connected_lag(evidence, log, findings)
         check_unserved_devices(evidence, log, findings)
@@ -145,7 +149,7 @@ class Generation:
 
 
 def build_verdict(evidence: Evidence, log: EpochLog, findings: Findings) -> Verdict:
-    """Histories suffice if they cover most devices and prove most of the quorums."""
+    """Histories suffice if they cover most devices, and prove most quorums and all statements."""
     recorded = evidence.get_recorded_devices()
     rosters = {record.roster for record in log.records.values()}
     missing_count = len(recorded.union(*map(expand_ranges, rosters))) - len(recorded)
@@ -161,7 +165,11 @@ def build_verdict(evidence: Evidence, log: EpochLog, findings: Findings) -> Verd
     status: Status = "passed"
     if findings.violations:
         status = "violated"
-    elif missing_count >= len(recorded) or findings.unverified_counts["quorums"] >= epoch_count / 2:
+    elif (
+        missing_count >= len(recorded)
+        or findings.unverified_counts["quorums"] >= epoch_count / 2
+        or findings.unverified_counts[UNVERIFIED_CLAIM]
+    ):
         status = "incomplete"
     violations = sorted(
         findings.violations.values(),

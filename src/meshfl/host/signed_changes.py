@@ -4,7 +4,9 @@ from collections.abc import Mapping
 
 from meshfl.host.port import HostQueues
 from meshfl.host.supervisor import DeviceSupervisor
-from meshfl.protocol.policy import LinkedDirective
+from meshfl.protocol.history import Statement
+from meshfl.protocol.index_sets import encode_indexes
+from meshfl.protocol.policy import LinkedDirective, find_first_epoch
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.workload import Platform
 
@@ -22,6 +24,7 @@ class SignedChanges:
         self._platform = platform
         self._supervisor, self._devices = supervisor, supervisor.devices
         self._directives = directives
+        self._recorded_statement: Statement | None = None
 
     def add_device(self, spec: DeviceSpec, now: float) -> None:
         self._router.add_device(spec)
@@ -84,9 +87,28 @@ class SignedChanges:
         devices = self._devices.values()
         return bool(devices) and all(device.replica.core.is_replaced() for device in devices)
 
+    def start_recording(self) -> None:
+        """Call once the history has its boot entry."""
+        self._recorded_statement = Statement(0, b"")
+        self._record_statement()
+
+    def _record_statement(self) -> None:
+        """Give `meshfl verify` the signed changes that allow a generation, if one is pending."""
+        first_epoch = find_first_epoch(self._directives)
+        if self._recorded_statement is None or not first_epoch:
+            return
+        if all(device.replica.head.number < first_epoch for device in self._devices.values()):
+            statement = Statement(first_epoch, encode_indexes(self._queues.revoked_devices))
+            if statement != self._recorded_statement:
+                self._recorded_statement = statement
+                self._queues.recorder.write_entry([], statement)
+
     def _notify_proposers(self) -> None:
+        self._record_statement()
         for device in self._devices.values():
             if device.proposer is not None:
                 device.proposer.check_directives()
             else:
                 device.tree.handle_signed_change()
+                # A collect wave may be waiting for this change.
+                device.participant.resume_task()

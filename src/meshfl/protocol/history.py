@@ -30,6 +30,8 @@ class Boot(BaseEvent, frozen=True, tag="boot"):
     capture_file: str = ""
     # Absent for the only region of a fleet.
     region: Region | UnsetType = UNSET
+    # The history has Statement events. Releases up to 0.5.0 did not record them.
+    records_statements: bool = False
 
     def get_region(self) -> Region:
         return self.region if isinstance(self.region, Region) else ONLY_REGION
@@ -47,6 +49,14 @@ class VisibleRange(BaseEvent, frozen=True, tag="visible_range"):
     train_fraction: float
     # The further steps that --replay has revealed since the boot.
     revealed_step_count: int = 0
+
+
+class Statement(BaseEvent, frozen=True, tag="statement"):
+    """The node's verified signed changes hold a StartGeneration that its head has yet to reach."""
+
+    first_epoch: int
+    # From encode_indexes: all devices that those changes revoke.
+    revoked: bytes
 
 
 class Start(BaseEvent, frozen=True, tag="start"):
@@ -259,6 +269,7 @@ Event = (
     Boot
     | Provision
     | VisibleRange
+    | Statement
     | Start
     | Stop
     | Persist

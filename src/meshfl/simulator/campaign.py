@@ -26,7 +26,7 @@ from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
 from meshfl.simulator.region_campaign import build_region_simulation, has_regions, run_regions
 from meshfl.simulator.replacements import has_replacement, run_replacement
 from meshfl.simulator.simulation import Simulation
-from meshfl.simulator.storms import find_unsigned_generations, has_resumed, run_storm_phase
+from meshfl.simulator.storms import find_generation_losses, has_resumed, run_storms
 from meshfl.synthetic.scenarios import Territory
 
 # Ranges of the device count, and the share of cases in each.
@@ -197,18 +197,26 @@ def run_case(simulation: Simulation, *, allows_directives: bool = True) -> CaseR
         is_resumed = operator.resume_training(end_time)
         return is_resumed and liveness.run_until_live(end_time - simulation.time)
 
+    def run_storm_phase() -> bool:
+        timeout_seconds, has_storm = LIVENESS_PHASE_ROUNDS * round_seconds, False
+        reconnection.faults_end_time = math.inf
+        for first_epoch in run_storms(simulation):
+            result.faults_end_time = reconnection.faults_end_time = simulation.time
+            has_storm, is_resumed = True, partial(has_resumed, simulation, first_epoch)
+            if not simulation.run_until(is_resumed, timeout_seconds):
+                return False
+            reconnection.faults_end_time = math.inf
+        if not has_storm:
+            return True
+        reconnection.faults_end_time = result.faults_end_time
+        return liveness.run_until_live(result.faults_end_time + timeout_seconds - simulation.time)
+
     try:
         with simulation:
             is_live = run_phases()
             if is_live and start_backup_phase(simulation):
                 is_live = run_phases()
-            reconnection.faults_end_time = math.inf
-            if is_live and run_storm_phase(simulation):
-                result.faults_end_time = reconnection.faults_end_time = simulation.time
-                end_time = simulation.time + LIVENESS_PHASE_ROUNDS * round_seconds
-                is_live = simulation.run_until(
-                    partial(has_resumed, simulation), end_time - simulation.time
-                ) and liveness.run_until_live(end_time - simulation.time)
+            is_live = is_live and run_storm_phase()
             result.recovery_seconds = simulation.time - result.faults_end_time
             states = Counter((s.state, s.reason) for s in simulation.get_statuses().values())
     except Exception:
@@ -228,7 +236,7 @@ def run_case(simulation: Simulation, *, allows_directives: bool = True) -> CaseR
     if any(outcome.device_error_count for outcome in simulation.outcomes.values()):
         result.failures.append(("device_error", "a device raised an error; see the log"))
     result.failures += [("wrong_weight", text) for text in find_wrong_weights(simulation)][:1]
-    result.failures += [("no_statement", t) for t in find_unsigned_generations(simulation)][:1]
+    result.failures += dict(find_generation_losses(simulation)).items()
     result.rival_count, result.rival_record_count = count_rivals(simulation.entries)
     result.failures += minorities.violations.items()
     if reconnection.violation:

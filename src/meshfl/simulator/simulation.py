@@ -64,7 +64,6 @@ class RegionOperator:
         )
         self.revoked_devices = BitMap()
         # When `declare_destroyed` was first called.
-        self.statement_time = math.inf
         self.new_indexes = count(len(plan.placement.device_ids))
         # The current device at each site whose first device was replaced.
         self.site_devices: dict[int, int] = {}
@@ -245,7 +244,6 @@ class Simulation:
         operator.signer.sign_revocation(indexes)
         operator.device_count -= len(BitMap(indexes) - operator.revoked_devices)
         operator.revoked_devices.update(indexes)
-        operator.statement_time = min(operator.statement_time, self.time)
         self.issue_directive(node, StartGeneration(first_epoch))
 
     def _get_processes(self) -> dict[int, SimulatedProcess]:
