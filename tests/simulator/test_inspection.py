@@ -8,6 +8,7 @@ from benchmarks.radio.mesh_queries import list_absent_devices, measure_query
 from meshfl.faults.actions import NodeConditions, SetConditions, StopNode
 from meshfl.inspection.relay import BURST_COUNT, FIELD_LIMITS
 from meshfl.inspection.wire.messages import DeviceQuery, QueryFailure
+from meshfl.mesh import recount
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.levels import RELEASE
 from meshfl.simulator.light_fleet import LightFleet
@@ -130,3 +131,46 @@ def test_a_query_among_2_000_devices_on_radio_takes_one_path():
         assert absent.keys() == set(indexes) and page.byte_count < 20_000
         for bounds in absent.values():
             assert bounds.min_seconds <= simulation.time - stop_time <= bounds.max_seconds
+
+
+def start_idle_radio_fleet(seed):
+    return start_simulation(LightFleet(60, 60, 1, round_interval_seconds=900), "wisun-150", seed)
+
+
+def list_devices(simulation):
+    """Return the root, and all devices by index."""
+    devices = (host.find_current_device() for host in simulation.get_hosts().values())
+    by_index = {device.port.index: device for device in devices}
+    return by_index[get_proposer(simulation)[1]], by_index
+
+
+def stop_device(simulation, index):
+    simulation.apply_action(StopNode(simulation.plan.placement.device_nodes[index], "power_loss"))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_query_between_rounds_reaches_a_device_whose_relay_has_died(seed):
+    with start_idle_radio_fleet(seed) as simulation:
+        simulation.run_for(300)
+        root, devices = list_devices(simulation)
+        relay = max(root.waves.children, key=lambda index: len(devices[index].waves.children))
+        child = min(devices[relay].waves.children)
+        stop_device(simulation, relay)
+        simulation.run_for(30)
+        report = measure_query(simulation, root.port.index, DeviceQuery(child)).result
+        assert report.device_id == simulation.plan.placement.device_ids[child]
+        failure = measure_query(simulation, root.port.index, DeviceQuery(relay)).result
+        assert failure.cause == "absent"
+        simulation.run_for(900)
+        check_promises(simulation)
+
+
+def test_recounts_are_limited_to_a_burst_and_one_per_round_interval():
+    budget, start_times = recount.Recount(15), []
+    for now in range(0, 3600, 10):
+        if budget.try_start(now):
+            start_times.append(now)
+            assert budget.is_running(now + 1) and not budget.try_start(now + 1)
+            budget.add_wave(now + 5, has_grown=False, is_last=True)
+            assert not budget.is_running(now + 6)
+    assert start_times == [0, 70, 900, 1800, 2700]

@@ -38,8 +38,13 @@ class _Group(NamedTuple):
 
 
 class AbsenceLog:
-    def __init__(self, request_census: Callable[[], None] = lambda: None) -> None:
-        self._request_census = request_census
+    def __init__(
+        self,
+        request_census: Callable[[], None] = lambda: None,
+        request_recount: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """`request_recount` returns whether newer routes and absences will follow soon."""
+        self._request_census, self.request_recount = request_census, request_recount
         # Those without an upper bound come first. Each kind is by ascending `latest_time`.
         self._groups: list[_Group] = []
         self._absent: AbstractBitMap = BitMap()

@@ -10,7 +10,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from meshfl.inspection.relay import QueryRelay, compute_limits
+from meshfl.inspection.relay import QueryRelay, compute_limits, is_target_link_down
 from meshfl.inspection.wire.messages import (
     InspectionRequest,
     Query,
@@ -18,11 +18,10 @@ from meshfl.inspection.wire.messages import (
     QueryResult,
     RegionRequest,
     ResultCallback,
-    get_target_index,
 )
 from meshfl.protocol.effects import Port
 
-# Only the next wave replaces a route through a lost relay, and that may be 15 minutes away.
+# The root reports a lost relay only if no recount will replace that route; see meshfl.mesh.recount.
 MAX_LOST_RELAY_COUNT = 3
 # One attempt for each of the 3 devices that a root knows of a border, and one after their probes.
 MAX_LOST_BORDER_COUNT = 4
@@ -79,7 +78,7 @@ class QueryAttempts:
                 self._port.call_later(delay_seconds, self._send_request)
         elif result.cause == "link_down":
             self._lost_relay_count += 1
-            is_own_link = get_target_index(self._query) == result.link[1]
+            is_own_link = is_target_link_down(self._query, result)
             if is_own_link or self._lost_relay_count >= MAX_LOST_RELAY_COUNT:
                 self._finish_query(result)
 

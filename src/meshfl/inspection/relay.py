@@ -8,6 +8,7 @@ one more token per datagram, which later requests wait for. No wave waits for an
 """
 
 from collections.abc import Container, Iterable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
@@ -41,6 +42,7 @@ from meshfl.protocol.wire import NO_DEVICE
 
 MAX_PENDING_COUNT = 16
 BURST_COUNT = 16
+_ROUTE_FAILURES = "absent", "link_down", "no_route", "no_border"
 
 
 class QueryLimits(NamedTuple):
@@ -82,6 +84,22 @@ class _PendingRequest(NamedTuple):
     next_hop: int | BorderLink
     expiry_time: float
     on_result: ResultCallback
+
+
+def is_target_link_down(query: Query, failure: QueryFailure) -> bool:
+    return failure.cause == "link_down" and failure.link[1] == get_target_index(query)
+
+
+def _report_after_recount(
+    log: AbsenceLog, query: Query, on_result: ResultCallback, result: QueryResult
+) -> None:
+    """A failure that rests on the newest wave is not final while the root starts another."""
+    is_stale = (
+        isinstance(result, QueryFailure)
+        and result.cause in _ROUTE_FAILURES
+        and not is_target_link_down(query, result)
+    )
+    on_result(QueryFailure("no_route") if is_stale and log.request_recount() else result)
 
 
 class QueryRelay:
@@ -126,6 +144,8 @@ class QueryRelay:
         query, now = request.query, self._port.get_time()
         log, target = self._device.get_absence_log(), get_target_index(query)
         is_here = target in (NO_DEVICE, self._port.index)
+        if log is not None:
+            on_result = partial(_report_after_recount, log, query, on_result)
         if not self._take_token(now):
             on_result(QueryFailure("busy"))
         elif query == DeviceQuery(self._port.index):
