@@ -12,4 +12,4 @@ The property test then showed that the last line of a file without a final line 
 compared with all rows; the scan ends at the first row with as few decimals. If no other row has as few, the line still counts as cut and is reported;
 that was wrong for 2 of 4,000 random files.
 
-**Test.** The last five tests of `tests/readings/test_import_ambiguity.py`, and `tests/readings/test_import_spellings.py`.
+**Test.** `tests/readings/test_import_ambiguity.py`, and `tests/readings/test_import_spellings.py`.

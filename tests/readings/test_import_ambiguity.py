@@ -3,7 +3,7 @@
 import pytest
 
 from meshfl.errors import InputError
-from tests.readings.exports import UTC, build_rows, import_csv, run_import
+from tests.readings.exports import UTC, ZURICH, build_rows, import_csv, run_import
 from tests.readings.test_import_evidence import (
     START,
     build_hours,
@@ -122,3 +122,11 @@ def test_a_last_line_without_a_line_break_is_compared_with_the_whole_file(tmp_pa
 def test_rows_that_end_with_the_title_survive_a_damaged_line(tmp_path):
     table = build_table("kW,Site", [(60 * hour, "3,Werk Nord") for hour in range(9)])
     assert import_loads(tmp_path, f"Werk Nord\n{table}\0\0\0\n") == [3] * 9
+
+
+def test_local_days_that_would_count_for_the_previous_step_are_refused(tmp_path):
+    text = "Date,kW\n" + "".join(f"2024-02-{day},{day % 3}\n" for day in range(20, 25))
+    with pytest.raises(InputError, match="previous step; pass --clock-zone UTC"):
+        import_csv(tmp_path, text, ZURICH)
+    rows = import_csv(tmp_path, text, f"{ZURICH} --clock-zone UTC")
+    assert rows == build_rows("export", START, 1440, [2, 0, 1, 2, 0])

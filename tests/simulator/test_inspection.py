@@ -6,8 +6,9 @@ import pytest
 
 from benchmarks.radio.mesh_queries import list_absent_devices, measure_query
 from meshfl.faults.actions import NodeConditions, SetConditions, StopNode
+from meshfl.inspection.absences import decode_page
 from meshfl.inspection.relay import BURST_COUNT, FIELD_LIMITS
-from meshfl.inspection.wire.messages import DeviceQuery, QueryFailure
+from meshfl.inspection.wire.messages import AbsenceQuery, DeviceQuery, QueryFailure
 from meshfl.mesh import recount
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.levels import RELEASE
@@ -174,3 +175,13 @@ def test_recounts_are_limited_to_a_burst_and_one_per_round_interval():
             budget.add_wave(now + 5, has_grown=False, is_last=True)
             assert not budget.is_running(now + 6)
     assert start_times == [0, 70, 900, 1800, 2700]
+
+
+@pytest.mark.xfail(strict=True, reason="docs/reference/known-issues.md")
+def test_a_root_that_was_cut_off_between_rounds_lists_the_other_side():
+    with start_idle_radio_fleet(0) as simulation:
+        simulation.run_for(300)
+        node, index = get_proposer(simulation)
+        cut_off_nodes(simulation, [node])
+        page = measure_query(simulation, index, AbsenceQuery(0)).result
+        assert len(decode_page(page)) == 59 and not page.has_quorum

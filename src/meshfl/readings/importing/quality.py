@@ -8,6 +8,7 @@ from statistics import median_low
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.errors import InputError
 from meshfl.readings.importing.records import Meter, RawReadings
 from meshfl.readings.series import DAY_SECONDS, STEP_CHOICES_SECONDS, choose_step, measure_interval
 from meshfl.readings.time_zones import format_timestamp
@@ -85,7 +86,15 @@ def _align_step(step_seconds: int, series: list[NDArray[np.int64]]) -> int:
     """
     # Timestamps may be under a minute late.
     phases = [int(np.median(times % step_seconds)) // 60 * 60 for times in series]
-    aligned = math.gcd(step_seconds, median_low(phases))
+    phase = median_low(phases)
+    if step_seconds == DAY_SECONDS and 2 * phase > step_seconds:
+        raise InputError(
+            "steps of a day are aligned to UTC, and these days start "
+            f"{(step_seconds - phase) / 3600:g} hours before one, so each would count for the "
+            "previous step; pass --clock-zone UTC for timestamps without an offset, and date "
+            "later readings likewise"
+        )
+    aligned = math.gcd(step_seconds, phase)
     return aligned if step_seconds <= 3600 and aligned in STEP_CHOICES_SECONDS else step_seconds
 
 
