@@ -28,4 +28,4 @@ report. Quorums and member counts use the vote sets, and never this estimate.
 
 **Cost.** One short message per hop of the former path.
 
-**Test.** `tests/mesh/test_subtree_counts.py`, which also asserts that limit.
+**Test.** `tests/mesh/test_subtree_counts.py`, with a strict expected failure for the remainder.

@@ -38,4 +38,4 @@ was rejected on paper, since the disk may be an old one.
 The first attempt removes the bound on radio traffic. The second nearly doubles the worst wait, and the age of every model.
 
 **Tests.** `tests/rounds/test_early_rounds.py` and `tests/rounds/test_new_device_readiness.py`.
-`test_a_crashed_node_on_a_busy_radio_is_ready_with_the_next_regular_round` asserts the limit.
+`test_a_crashed_node_on_a_busy_radio_is_ready_before_the_next_round` is a strict expected failure, since nothing proves that no fix exists.

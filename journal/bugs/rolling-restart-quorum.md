@@ -34,8 +34,8 @@ The deeper detour alone left the simulation unchanged, at 9 of 355 batches of tw
 
 **Not fixed.** A `Departure` is repeated only while its node is still sealing. A child that misses it repairs as after a crash, which
 can take an election. Waiting for acknowledgments would delay each stop next to a dead neighbor, and could not exclude the loss either.
-In the simulation, 4 devices then reported `no quorum` for 3.4 s, as they did after a crash of that relay. The second case of
-`test_a_deep_subtree_of_a_stopping_relay_keeps_its_quorum_or_repairs_as_after_a_crash` asserts this limit.
+In the simulation, 4 devices then reported `no quorum` for 3.4 s, as they did after a crash of that relay. The last case of
+`test_a_deep_subtree_of_a_stopping_relay_keeps_its_quorum_or_repairs_as_after_a_crash` is a strict expected failure.
 
 **Cost.** One more request per node and batch. Up to 3 handshakes for each device that a detour reaches.
 

@@ -57,11 +57,16 @@ def test_two_copies_of_an_unnamed_node_complete_one_quorum(node, has_field_links
         assert not has_two_quorums(head, copied, others)
 
 
-@pytest.mark.parametrize(("copied_count", "expected"), [(21, False), (22, True)])
-def test_the_bound_on_unnamed_copies_is_exact(copied_count, expected):
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="docs/reference/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("copied_count", [21, pytest.param(22, marks=KNOWN_ISSUE)])
+def test_copies_of_unnamed_nodes_complete_one_quorum(copied_count):
     head = build_head(2000)
     replicas = start_single_devices(head, range(2000))
-    assert has_two_quorums(head, replicas[:copied_count], replicas[copied_count:]) == expected
+    assert not has_two_quorums(head, replicas[:copied_count], replicas[copied_count:])
 
 
 def test_the_margin_grows_with_the_admitted_devices_of_a_node():

@@ -385,9 +385,17 @@ def test_the_child_of_a_stopping_relay_searches_again_after_a_broken_path(monkey
         wait_until(simulation, lambda: leaf.parent != relay, 3)
 
 
-@pytest.mark.parametrize("is_departure_lost", [False, True])
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="docs/reference/known-issues.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_departure_lost", "repair_seconds"),
+    [(False, 0), (True, FIELD_REPAIR_SECONDS), pytest.param(True, 0, marks=KNOWN_ISSUE)],
+)
 def test_a_deep_subtree_of_a_stopping_relay_keeps_its_quorum_or_repairs_as_after_a_crash(
-    monkeypatch, is_departure_lost
+    monkeypatch, is_departure_lost, repair_seconds
 ):
     if is_departure_lost:
         monkeypatch.setattr("meshfl.mesh.tree.Tree.announce_departure", Mock())
@@ -408,8 +416,8 @@ def test_a_deep_subtree_of_a_stopping_relay_keeps_its_quorum_or_repairs_as_after
         # Another restart of the batch requests a round in this way.
         get_device(simulation, child).waves.request_round(4)
         set_running(simulation, child, True)
-        if is_departure_lost:
-            simulation.run_for(FIELD_REPAIR_SECONDS)
+        if repair_seconds:
+            simulation.run_for(repair_seconds)
         assert_quorum_for(simulation, 60)
         assert len(list_roots(simulation)) == 1
         wait_until_served(simulation, 4, 900)

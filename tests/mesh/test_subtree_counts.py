@@ -53,11 +53,18 @@ def test_a_subtree_is_not_counted_while_its_link_is_stalled(line):
     assert line.parent.waves.measure_subtree()[0] == MOVED_COUNT + 1
 
 
-def test_a_moved_subtree_counts_twice_only_until_its_former_parent_notices(line):
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="docs/reference/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("has_noticed", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_a_moved_subtree_counts_once_whether_its_former_parent_has_noticed(line, has_noticed):
     grandparent = line.devices[line.parent.waves.position.parent]
     expected_count = grandparent.waves.measure_subtree()[0]
     beacon = line.devices[line.child].tree._build_beacon()
     grandparent.waves.add_child(line.child, beacon, beacon.sequence)
-    assert grandparent.waves.measure_subtree()[0] == expected_count + MOVED_COUNT
-    line.parent.tree.handle_link_stall(line.child, LinkStall(True))
-    assert line.count_at_root() == DEVICE_COUNT
+    if has_noticed:
+        line.parent.tree.handle_link_stall(line.child, LinkStall(True))
+        assert line.count_at_root() == DEVICE_COUNT
+    assert grandparent.waves.measure_subtree()[0] == expected_count

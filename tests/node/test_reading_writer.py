@@ -488,11 +488,16 @@ async def test_a_file_that_is_corrected_hours_later_sets_future_posts_aside(tmp_
         assert get_newest_timestamp(node, 0) == now
 
 
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="docs/reference/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("has_new_post", [True, pytest.param(False, marks=KNOWN_ISSUE)])
 @run_async
-async def test_a_corrected_file_that_regains_its_end_counts_as_the_former_one(
-    tmp_path, monkeypatch
+async def test_a_corrected_file_is_remembered_after_it_regains_its_end(
+    tmp_path, monkeypatch, has_new_post
 ):
-    """A documented limit: the future post is used until the device posts again."""
     now = FIRST_TIMESTAMP
     monkeypatch.setattr("time.time", lambda: now)
     later_history = Series(FIRST_TIMESTAMP // 900 - 768, HISTORIES[0].values)
@@ -504,9 +509,9 @@ async def test_a_corrected_file_that_regains_its_end_counts_as_the_former_one(
     now += 2 * DAY
     monkeypatch.setitem(globals(), "HISTORIES", [later_history, *HISTORIES[1:]])
     async with ReadingNode(tmp_path / "store") as node:
-        assert get_newest_timestamp(node, 0) == FIRST_TIMESTAMP + 5 * DAY
-        await node.post_readings(0, [now], [2])
-        assert get_newest_timestamp(node, 0) == now
+        if has_new_post:
+            await node.post_readings(0, [now], [2])
+        assert get_newest_timestamp(node, 0) == (now if has_new_post else now - 900)
 
 
 @run_async

@@ -143,6 +143,14 @@ def test_a_crashed_node_on_a_busy_radio_is_ready_with_the_next_regular_round(mon
     with start_simulation(FLEET, "wisun-150") as simulation:
         simulation.run_for(1000)
         restart_node(simulation, 33)
-        assert not collect_entries(simulation, 790)
-        run_until_ready(simulation, 33, timeout_seconds=110)
+        run_until_ready(simulation, 33, timeout_seconds=900)
     check_promises(simulation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_crashed_node_on_a_busy_radio_is_ready_before_the_next_round(monkeypatch):
+    monkeypatch.setattr("meshfl.mesh.cadence.ROUND_DUTY_CYCLE", 0.001)
+    with start_simulation(FLEET, "wisun-150") as simulation:
+        simulation.run_for(1000)
+        restart_node(simulation, 33)
+        run_until_ready(simulation, 33, timeout_seconds=200)
