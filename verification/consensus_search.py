@@ -42,6 +42,7 @@ from meshfl.consensus.replica import ReplicaCore
 from meshfl.consensus.seals import SealHolder
 from meshfl.protocol.boots import NamedBoot, NodeBoot
 from meshfl.protocol.durable import DurableState
+from meshfl.protocol.levels import MAX_LEVEL
 from meshfl.protocol.records import NO_BALLOT, ClusterEntry, Epoch, Version, build_epoch
 from meshfl.protocol.round_messages import BootClaim
 
@@ -99,6 +100,7 @@ class Scope(NamedTuple):
     loses_abandonment: bool = False
     # If not empty, the proposer of each phase 1.
     turns: tuple = ()
+    level: int = MAX_LEVEL
 
 
 SCOPES = {
@@ -181,6 +183,9 @@ SCOPES = {
         has_old_disks=False,
         loses_abandonment=True,
         turns=(0, 1, 1, 1),
+    ),
+    "level_1_statement": Scope(
+        prepare_count=3, epoch_count=2, restart_count=1, destroyed=((2,), None), level=1
     ),
     "interleaved": Scope(is_interleaved=True),
     "interleaved_duel": Scope(prepare_count=3, is_interleaved=True),
@@ -354,7 +359,7 @@ class Search:
     def _build_initial_state(self):
         origins = (ClusterEntry(Version(name), 3, answered_count=3) for name in "ab")
         clusters = tuple(add_version(entry, 1) for entry in origins)
-        head = build_epoch(1, self.scope.roster, clusters=clusters, nonce=1)
+        head = build_epoch(1, self.scope.roster, clusters=clusters, nonce=1, level=self.scope.level)
         first = voter = self._boot_voter(ReplicaCore(0, DurableState(head, is_empty=False)))
         successors = []
         if self.scope.has_replacement:

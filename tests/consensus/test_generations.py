@@ -5,7 +5,7 @@ from collections import defaultdict
 import pytest
 from pyroaring import BitMap, FrozenBitMap
 
-from meshfl.consensus.events import ProposeRecord, Resumption, StartPrepare, VotesReceived
+from meshfl.consensus.events import Prepare, ProposeRecord, Resumption, StartPrepare, VotesReceived
 from meshfl.consensus.forks import is_conflicting
 from meshfl.consensus.generations import (
     MIN_GAP,
@@ -103,11 +103,11 @@ def test_a_generation_continues_no_cluster():
 class Voters:
     """Confirmed replicas, and the versions that each device has served in any boot."""
 
-    def __init__(self, count=5, knows_promise=False):
+    def __init__(self, count=5, knows_promise=False, level=2):
         # A proposer chooses its ballot above the promise of its first voter.
         self.knows_promise = knows_promise
         clusters = (ClusterEntry(Version("c1"), count),)
-        self.first = build_epoch(1, range(count), b"", clusters, nonce=1)
+        self.first = build_epoch(1, range(count), b"", clusters, nonce=1, level=level)
         self.replicas, self.served_versions = {}, defaultdict(list)
         for index in range(count):
             self.boot_first_disk(index, marker=0)
@@ -217,9 +217,9 @@ def test_a_hidden_generation_with_more_voters_lowers_no_served_version():
     assert epoch.hash == generation.hash
 
 
-def resume_without_holder(resumption):
+def resume_without_holder(resumption, level=2):
     """Device 0 accepts a generation and stops. It returns after three epochs of the others."""
-    voters, proposer = Voters(7, knows_promise=True), Proposer()
+    voters, proposer = Voters(7, knows_promise=True, level=level), Proposer()
     statement = Resumption(FIRST_EPOCH, FrozenBitMap([6]))
     request = voters.prepare_record(Proposer(), voters.first, 900, range(6), statement)
     voters.collect_votes(request, 0)
@@ -265,6 +265,15 @@ def test_a_generation_is_recovered_if_the_quorum_needs_its_holder():
     """The three absent voters may have decided it with device 0, one of them on an old disk."""
     voters, proposer, head = resume_without_holder(None)
     epoch = voters.decide_epoch(proposer, head, 230, range(4))
+    assert epoch.starts_generation and epoch.record.parent_hash == voters.first.hash
+
+
+def test_at_level_1_no_vote_marks_a_generation_and_none_is_replaced():
+    """Release 0.5 rejects the mark, and its own acceptors of the record would go unnoticed."""
+    voters, proposer, head = resume_without_holder(None, level=1)
+    vote = voters.collect_votes(Prepare(head.number, (99, 1)), 0)
+    assert vote.accepted and vote.voters == encode_vote(0, VoterStatus.CONFIRMED)
+    epoch = voters.decide_epoch(proposer, head, 230, range(6))
     assert epoch.starts_generation and epoch.record.parent_hash == voters.first.hash
 
 

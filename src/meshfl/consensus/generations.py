@@ -30,7 +30,8 @@ every later quorum has the statement too, and the former generation does not res
 Recovering a first record that skips the head would undo the epochs since its parent. So if the
 voters that have accepted no such record are a quorum by themselves, the proposer starts a higher
 generation from the head, as it could if a statement had arrived and the other votes had been lost.
-Otherwise the record may have been decided, and is recovered.
+Otherwise the record may have been decided, and is recovered. So it is at level 1, whose votes do
+not tell which voters have accepted it.
 """
 
 from meshfl.consensus.events import Resumption
@@ -39,6 +40,8 @@ from meshfl.protocol.records import Ballot, Epoch
 
 # A gap has between this many and twice as many epoch numbers: 14 years of 15-minute rounds.
 MIN_GAP = 500_000
+# From this level on, a voter marks that it has accepted a first record.
+ACCEPTOR_MARK_LEVEL = 2
 # Exceeds the first element of any ballot.
 _RANK_OFFSET = 1 << 40
 
