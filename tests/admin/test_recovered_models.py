@@ -6,7 +6,8 @@ from collections import Counter
 import pytest
 
 from meshfl import api
-from meshfl.admin.survivors import read_newest_models
+from meshfl.admin.recovered_models import select_source
+from meshfl.admin.survivors import Survivor, read_newest_models
 from meshfl.archive.layout import (
     ARCHIVE_PREFIXES,
     NAMED_PREFIX,
@@ -17,7 +18,8 @@ from meshfl.archive.layout import (
 )
 from meshfl.errors import MeshflError
 from meshfl.node.storage.export import open_snapshot
-from meshfl.protocol.records import NO_EPOCH, compute_hash
+from meshfl.protocol.policy import Policy
+from meshfl.protocol.records import NO_EPOCH, ClusterEntry, Version, build_epoch, compute_hash
 from meshfl.storage.data_directory import STATE_FILE, read_identity
 from meshfl.storage.store import SqliteStore
 from tests.support.commands import run_command, run_json
@@ -291,7 +293,8 @@ def test_export_reports_the_last_round_that_a_recovery_lacks(create_fleet, tmp_p
         run_json("recover", "--state", fleet.state)
     expected = f"round {head.round}, the last of {head.cluster_id}, was not found"
     arguments = "export", "--cluster", head.cluster_id, "--output", tmp_path / "models"
-    assert expected in run_command(*arguments, "--data-dir", directory).output
+    with pytest.raises(MeshflError, match=expected):
+        run_command(*arguments, "--data-dir", directory)
     fleet.start_all()
     with pytest.raises(MeshflError, match=expected):
         run_command(*arguments, "--state", fleet.state)
@@ -377,3 +380,23 @@ def test_versions_without_known_witnesses_outlast_disk_replacements_after_a_reco
     selection = "--cluster", head.cluster_id, "--version", head.version
     [saved] = run_json("export", "--url", fleet.get_entry(0).api_url, *selection)
     assert saved["model_hash"] == head.model_hash.hex()
+
+
+@pytest.mark.parametrize(
+    ("policy", "expected"),
+    [(Policy(), (7, b"older")), (Policy(min_version=8), None)],
+    ids=["same_settings", "other_settings"],
+)
+def test_a_cluster_begins_at_a_model_from_before_a_generation_without_disks(
+    tmp_path, policy, expected
+):
+    head = Version("g1a-c2", 10**12 + 5, 5, b"lost")
+    final_rounds = (("c1", 6), ("c2", 6))
+    epoch = build_epoch(
+        head.version, range(3), b"", (ClusterEntry(head, 3),), final_rounds=final_rounds
+    )
+    survivors = [
+        Survivor("node-0", tmp_path, False, {}, epoch, {"c1": (9, b"other")}, {}, [], {}),
+        Survivor("node-1", tmp_path, False, {}, NO_EPOCH, {"c2": (7, b"older")}, {}, [], {}),
+    ]
+    assert select_source(head, policy, survivors, [], {}) == expected

@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from meshfl.archive import layout
 from meshfl.archive.chain_index import build_final_round_rows
 from meshfl.archive.node_archive import NodeArchive
-from meshfl.archive.wire.messages import ArchivedVersion
+from meshfl.archive.wire.messages import ArchivedVersion, VersionQuery
 from meshfl.archive.wire.round_coverage import encode_coverage
 from meshfl.host.group_commit import GroupCommit
 from meshfl.protocol.durable import DurableState
@@ -79,6 +79,23 @@ def test_an_archive_supplies_exactly_the_requested_rounds_that_it_holds(seed):
     expected = [v for v in versions if v in held and v.version.round in requested]
     for supplier in (archive, open_archive(store)):
         assert read_rounds(supplier, c1=requested, c10=requested) == expected
+
+
+def test_a_query_reads_only_the_newest_versions_of_each_cluster():
+    former = [build_version(number, cluster_id="m7-1") for number in range(1, 5)]
+    present = [build_version(number, 4, "g1a-m7-1") for number in range(1, 1000)]
+    open_archive(store := build_unindexed_store(former + present))
+    archive = NodeArchive(observed_store := Mock(wraps=store), 0, "own")
+    observed_store.reset_mock()
+
+    def query_numbers(*arguments):
+        return [v.version.version for v in archive.query_versions(VersionQuery(0, *arguments))]
+
+    assert query_numbers("m7-1", 0, 99, 3) == [2, 3, 4]
+    assert query_numbers("m7-1", 4, 99, 3) == [4]
+    assert query_numbers(None, 0, 9999, 2) == [3, 4, 1002, 1003]
+    assert query_numbers(None, 0, 3, 2) == [2, 3]
+    assert {name for name, *_ in observed_store.method_calls} == {"read_value"}
 
 
 @pytest.mark.parametrize("is_indexed", [False, True])
@@ -176,3 +193,42 @@ def test_a_salvaged_version_names_no_false_holder():
         (salvaged,) = read_rounds(open_archive(repaired), c1=[1])
         assert set(salvaged.holders) <= set(versions[0].holders)
         assert salvaged.model == versions[0].model
+
+
+def propose_version(base, model, holders, nonce=1):
+    version = base.get_head("c1").build_next_version(base.number + 1, model.hash)
+    clusters, chains = (ClusterEntry(version, 3),), (Chain("c1", holders),)
+    return build_epoch(version.version, range(3), b"", clusters, base, nonce, chains=chains)
+
+
+BASE_EPOCH = build_epoch(1, range(3), clusters=(ClusterEntry(Version("c1"), 3),))
+
+
+def test_a_repaired_store_keeps_the_candidate_of_a_holder_that_did_not_store_it_first():
+    archive, model = open_archive(store := MemoryStore()), open_model(b"candidate")
+    epoch = propose_version(BASE_EPOCH, model, ("a", "b", "holder"))
+    for device_id in ("first", "holder"):
+        archive.add_candidate(BASE_EPOCH, epoch.get_head("c1"), model, device_id)
+    write_archive(store, archive)
+    salvaged = MemoryStore(layout.select_complete_versions(store.take_snapshot()))
+    group_commit = GroupCommit(salvaged, 0, "first", "holder")
+    group_commit.queue_state(0, DurableState(epoch, False))
+    salvaged.write_batch(group_commit.take_batch(0))
+    assert [stored.version for stored in layout.list_versions(salvaged)] == [epoch.get_head("c1")]
+
+
+@pytest.mark.parametrize(("nonce", "is_saved"), [(1, True), (2, True), (3, False)])
+def test_a_later_epoch_decides_a_candidate_only_by_a_record_that_the_node_accepted(nonce, is_saved):
+    archive, model = open_archive(store := MemoryStore()), open_model(b"candidate")
+    proposals = {n: propose_version(BASE_EPOCH, model, ("own", "b", str(n)), n) for n in (1, 2, 3)}
+    version = proposals[1].get_head("c1")
+    archive.add_candidate(BASE_EPOCH, version, model, "own")
+    for accepted in (proposals[1], proposals[2]):
+        archive.add_commit(DurableState(BASE_EPOCH, False, accepted=accepted), keeps_all=False)
+    write_archive(store, archive)
+    archive = open_archive(store)
+    later = propose_version(proposals[nonce], open_model(b"later"), ("x", "y", "z"))
+    archive.add_commit(DurableState(later, False), keeps_all=False)
+    expected = [ArchivedVersion(version, ("own", "b", str(nonce)), None, model.data)] * is_saved
+    assert read_rounds(archive, c1=[1]) == expected
+    assert archive.list_candidates() == [version] * (not is_saved)

@@ -13,6 +13,7 @@ from pyroaring import BitMap
 from meshfl.archive import readiness
 from meshfl.archive.replica_plan import ChainInputs, plan_chains
 from meshfl.archive.reports import build_report, merge_reports
+from meshfl.archive.round_search import MissingRoundSearch
 from meshfl.archive.wire.reports import VersionHolder
 from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.protocol.locations import build_location
@@ -33,6 +34,7 @@ class Node:
 
     def replace_disk(self):
         self.archive = SimpleNamespace(rounds={"c1": BitMap()}, final_rounds={}, awaited_number=0)
+        self.archive.list_acks = lambda _: ()
         self.head, self.is_confirmed = NO_EPOCH, False
 
     def commit_epoch(self, epoch, is_fresh=False):
@@ -49,14 +51,13 @@ class Node:
         return not (is_waiting or self.list_lacking_rounds())
 
 
-def run_epoch(random, nodes, present, head):
+def run_epoch(random, search, present, head):
     for node in present:
         node.commit_epoch(head)
     reports = [build_report(node.archive, head, node.location, node.index) for node in present]
     locations = tuple(node.location for node in present[:4])
-    inputs = ChainInputs(
-        merge_reports([*filter(None, reports)]), locations, len(present) == len(nodes)
-    )
+    report, voters = merge_reports([*filter(None, reports)]), BitMap(n.index for n in present)
+    inputs = ChainInputs(report, locations, search.add_wave(head, report, voters, BitMap()))
     clusters, holders = head.record.clusters if random.random() < 0.97 else (), {}
     if clusters and random.random() < 0.5:
         version = clusters[0].head.build_next_version(head.number + 1, b"model")
@@ -69,7 +70,7 @@ def run_epoch(random, nodes, present, head):
     final_rounds = list_final_rounds(inputs.report.coverage, head, clusters)
     chains = plan_chains(head, clusters, final_rounds, holders, inputs)
     epoch = build_epoch(
-        head.number + 1, (), b"", clusters, final_rounds=final_rounds, chains=chains
+        head.number + 1, head.roster, b"", clusters, final_rounds=final_rounds, chains=chains
     )
     # A new replica that misses the record is the worst case.
     skipping = [
@@ -91,12 +92,12 @@ def run_walk(seed):
     """Return the number of replaced disks, or None if a version was lost."""
     random, replaced_count = Random(seed), 0
     nodes = [Node(index, random.randrange(4)) for index in range(random.randint(4, 7))]
-    head = build_epoch(1, (), clusters=(ClusterEntry(Version("c1"), 3),))
-    present = nodes
+    head = build_epoch(1, range(len(nodes)), clusters=(ClusterEntry(Version("c1"), 3),))
+    present, search = nodes, MissingRoundSearch()
     for _ in range(30):
         if random.random() < 0.3:
             present = random.sample(nodes, random.randint(len(nodes) // 2 + 1, len(nodes)))
-        head = run_epoch(random, nodes, present, head)
+        head = run_epoch(random, search, present, head)
         for node in present:
             if random.random() < 0.7:
                 node.archive.rounds["c1"].update(node.list_lacking_rounds())

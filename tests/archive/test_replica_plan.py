@@ -2,6 +2,7 @@ import pytest
 from pyroaring import BitMap
 
 from meshfl.archive.replica_plan import MAX_ABSENCE_COUNT, ChainInputs, plan_chains
+from meshfl.archive.round_search import MissingRoundSearch
 from meshfl.archive.wire.reports import ArchiveReport, ReplicaReport
 from meshfl.archive.wire.round_coverage import decode_rounds, encode_coverage, encode_rounds
 from meshfl.protocol.locations import build_location
@@ -48,11 +49,53 @@ def test_a_replica_leaves_for_a_new_failure_domain_once_its_replacement_has_repo
 
 
 @pytest.mark.parametrize(
+    ("has_field_links", "absence_count", "expected"),
+    [(False, 15, [1, 2, 7]), (True, 15, [1, 2, 3]), (True, 98, [1, 2, 3]), (True, 99, [1, 2, 7])],
+)
+def test_a_field_replica_may_be_absent_for_as_long_as_its_replacement_would_pull(
+    has_field_links, absence_count, expected
+):
+    chain = Chain("c1", replicas=tuple(ChainReplica(n, n, absence_count) for n in (1, 2, 3)))
+    clusters = (ClusterEntry(Version("c1", 5, 1200), 3),)
+    head = build_epoch(9, range(9), clusters=clusters, chains=(chain,))
+    report = ArchiveReport(None, tuple(ReplicaReport(n, n, {"c1": 1200}) for n in (1, 2)))
+    inputs = ChainInputs(report, (7, 8), has_field_links=has_field_links)
+    [planned] = plan_chains(head, clusters, (), {}, inputs)
+    assert [replica.location for replica in planned.replicas] == expected
+
+
+def search_waves(chain, waves, held_rounds=()):
+    """Return the unheld rounds after collect waves with the given voters."""
+    head = build_epoch(9, range(9), clusters=CLUSTERS, chains=(chain,))
+    search, coverage = MissingRoundSearch(), encode_coverage({"c1": BitMap(held_rounds)})
+    for voters in waves:
+        locations = (replica.location for replica in chain.replicas if replica.location in voters)
+        report = ArchiveReport(coverage, tuple(ReplicaReport(n, n, {"c1": 0}) for n in locations))
+        unheld_rounds = search.add_wave(head, report, BitMap(voters), BitMap())
+    return unheld_rounds
+
+
+@pytest.mark.parametrize("replica_index", [1, None])
+@pytest.mark.parametrize(
+    ("absent_voters", "is_lost"),
+    [((7, 7), False), ((7, 8), True), ((7, 1), False), ((7, 1, 1), False), ((7, 1, 8), True)],
+)
+def test_waves_add_up_unless_an_absent_replica_may_have_pulled_the_round(
+    replica_index, absent_voters, is_lost
+):
+    replicas, missing_rounds = (ChainReplica(1, replica_index),), encode_rounds(BitMap([2]))
+    chain = Chain("c1", replicas=replicas, missing_rounds=missing_rounds)
+    unheld_rounds = search_waves(chain, [set(range(9)) - {absent} for absent in absent_voters])
+    assert unheld_rounds == ({"c1": BitMap([2])} if is_lost else {})
+
+
+@pytest.mark.parametrize(
     ("has_all_voters", "expected"), [(False, ([2, 4], [])), (True, ([4], [2]))]
 )
 def test_a_round_is_lost_only_if_all_voters_were_asked_for_it(has_all_voters, expected):
     missing_rounds, lost_rounds = encode_rounds(BitMap([2, 3])), encode_rounds(BitMap([1]))
     chain = Chain("c1", missing_rounds=missing_rounds, lost_rounds=lost_rounds)
-    planned = plan_chain(chain, held_rounds=[1, 3], has_all_voters=has_all_voters)
+    unheld_rounds = search_waves(chain, [range(8 + has_all_voters)], held_rounds=[1, 3])
+    planned = plan_chain(chain, held_rounds=[1, 3], unheld_rounds=unheld_rounds)
     gaps = planned.missing_rounds, planned.lost_rounds
     assert tuple(list(decode_rounds(rounds)) for rounds in gaps) == expected

@@ -6,10 +6,11 @@ import pytest
 from msgspec import msgpack
 
 from meshfl.protocol import levels
+from meshfl.protocol.records import encode_epoch_record
 from tests.compatibility.golden_messages import build_samples, get_golden_path, read_golden_messages
 
 RELEASED_DIGESTS = {1: "5b9522384d85d120d806a8fd8226604839a76fd2caeb4e8b587d2c960ac3aea5"}
-REENCODED_TYPES = "EpochRecord", "Issue"
+ENCODERS = {"EpochRecord": encode_epoch_record, "Issue": msgpack.encode}
 
 
 def test_the_schema_is_that_of_the_newest_level():
@@ -46,6 +47,6 @@ def test_a_message_of_each_level_is_relayed_with_all_of_its_fields(level):
 def test_a_hashed_or_signed_value_of_each_level_keeps_its_bytes(level):
     """A delta, a signature or a hash is checked against the value's new encoding."""
     samples, golden_messages = build_samples(), read_golden_messages(level)
-    for name in REENCODED_TYPES:
+    for name, encode_value in ENCODERS.items():
         encoded = golden_messages[name]
-        assert msgpack.encode(msgpack.decode(encoded, type=type(samples[name]))) == encoded, name
+        assert encode_value(msgpack.decode(encoded, type=type(samples[name]))) == encoded, name

@@ -50,6 +50,19 @@ def test_wrong_or_corrupt_directory_leaves_no_backup(create_fleet, tmp_path):
     assert not any(tmp_path.iterdir())
 
 
+def test_a_backup_reports_no_readings_that_it_lacks(create_fleet, tmp_path):
+    fleet = create_fleet(6, 1)
+    command = ["backup", fleet.get_entry(0).config, "--output", tmp_path / "backup"]
+    with pytest.raises(InputError, match=r"no node has run on .* pass the --data-dir"):
+        run_command(*command)
+    assert not any((tmp_path / "backup").iterdir())
+    fleet.start_all()
+    fleet.stop_node(0)
+    for path in (fleet.get_directory(0) / "data").glob("readings.sqlite*"):
+        path.unlink()
+    assert "without readings" in run_command(*command).stdout
+
+
 def test_a_damaged_redundant_log_does_not_prevent_a_backup(tmp_path):
     rows = {b"row/%d" % number: b"value" for number in range(5)}
     with open_directory(tmp_path / "data", IDENTITY) as stores:

@@ -178,6 +178,25 @@ def test_export_writes_an_unannounced_version_unless_it_is_a_head(
     assert any(map(is_unannounced, exported)) == (round_number < 7)
 
 
+def test_export_writes_an_unannounced_head_as_the_newest(nodes, tmp_path):
+    rows = msgspec.json.decode(nodes.bodies["/0/v1/versions"])
+    rows[6]["witnesses"] = []
+    for node in range(3):
+        nodes.bodies[f"/{node}/v1/versions"] = msgspec.json.encode(rows)
+    assert [r["round"] for r in run_json("export", *nodes.url_options, "-o", tmp_path)] == [7, 7]
+
+
+@pytest.mark.parametrize("options", [(), ("--all",), ("--cluster", "c0")])
+def test_a_gateway_exports_a_former_cluster_up_to_its_final_round(nodes, tmp_path, options):
+    update_body(nodes, "/0/v1/fleet", has_former_clusters=True, final_rounds={"c0": 2})
+    command = "export", "--url", nodes.urls[0], "--output", tmp_path
+    set_versions(nodes, c0=[1, 2], c1=range(1, 8), c2=range(1, 8))
+    assert ("c0", 2) in [(row["cluster_id"], row["round"]) for row in run_json(*command, *options)]
+    set_versions(nodes, c0=[1], c1=range(1, 8), c2=range(1, 8))
+    with pytest.raises(api.MeshflError, match="round 2, the last of c0"):
+        run_command(*command, *(options or ["--all"]))
+
+
 def test_a_gateway_cannot_vouch_for_former_clusters(nodes):
     fleet = msgspec.json.decode(nodes.bodies["/0/v1/fleet"])
     health = FleetHealth(8, 0, {"training": 6}, 0, 0, 0, 0, [], [])

@@ -169,7 +169,6 @@ def test_a_lost_round_gets_new_copies_when_a_backup_brings_it_back():
     assert list_missing_copies(simulation, list_saves(simulation, 2)) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one wave must hear all voters")
 def test_a_round_counts_as_lost_once_each_voter_has_answered():
     with start_simulation(FLEET) as simulation:
         lose_all_copies(simulation)

@@ -5,11 +5,20 @@ from pathlib import Path
 
 import pytest
 
-from meshfl.archive.layout import list_candidates, list_versions
+from meshfl.archive.layout import (
+    encode_states,
+    list_blobs,
+    list_candidates,
+    list_versions,
+    read_model,
+    read_newest_epoch,
+)
+from meshfl.errors import MeshflError
 from meshfl.faults.actions import StartNode, StopNode
+from meshfl.protocol.durable import DurableState
 from meshfl.protocol.history import Propose, Save
 from meshfl.protocol.policy import SetFrozen, SetSettings
-from meshfl.protocol.records import compute_hash
+from meshfl.protocol.records import compute_hash, open_model
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.store import MemoryStore
 from tests.rounds.support import (
@@ -112,3 +121,27 @@ def test_a_holder_that_never_saw_the_commit_exports_a_candidate_and_no_version(
     assert compute_hash(paths[save.model_hash].read_bytes()).hex() == save.model_hash
     assert all(path.name.startswith("candidate-c1-") for path in paths.values())
     assert len(set(paths.values())) == len(rows) and not any(row["witnesses"] for row in rows)
+
+
+def test_a_former_holder_exports_no_older_model_as_the_newest(monkeypatch, tmp_path):
+    with start_simulation(FLEET) as simulation:
+        _, (node, *_) = stop_holders_before_commit(simulation)
+        run_to_round(simulation, 8)
+    holder = find_nodes(simulation, list_events(simulation, Save)[-1].witnesses)[0]
+    store, source = open_disk(simulation, node), open_disk(simulation, holder)
+    # The node learns of the newest epoch, first without its model and then with it.
+    epoch = read_newest_epoch(source)
+    head = epoch.get_head("c1")
+    monkeypatch.setattr("meshfl.cli.export_command.open_snapshot", lambda _: nullcontext(store))
+    command = "export", "--data-dir", tmp_path, "--output", tmp_path / "models"
+    store.write_batch(encode_states(1 << 32, {DurableState(epoch): [node]}))
+    store.write_batch(list_blobs(DurableState(epoch), ()))
+    with pytest.raises(MeshflError, match="the newest versions are unknown"):
+        run_json(*command)
+    assert not (tmp_path / "models").exists()
+    models = frozenset([open_model(read_model(source, head.model_hash))])
+    store.write_batch(list_blobs(DurableState(epoch, models=models), ()))
+    assert [row["model_hash"] for row in run_json(*command)] == [head.model_hash.hex()]
+    with pytest.raises(MeshflError, match=f"incomplete.* of the {head.round} rounds of c1"):
+        run_json(*command, "--all")
+    assert len(list((tmp_path / "models").iterdir())) == 4

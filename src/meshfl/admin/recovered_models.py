@@ -39,7 +39,7 @@ def _list_sources(
 ) -> Iterator[Source | None]:
     """Yield the candidates in descending preference."""
     # An earlier recovery may have lacked the disks that hold the model under a former identifier.
-    heads = [head, *(former for _, former in _list_former_heads(head, generations))]
+    heads = [head, *_list_renamed_heads(head, survivors, generations)]
     for item in reversed(policy.rollbacks):
         if item.state == "pending" and any(item.cluster_id == h.cluster_id for h in heads):
             yield _find_version(survivors, item.cluster_id, item.version)
@@ -109,6 +109,22 @@ def list_taken_rollbacks(
         if version == source_version
         and get_cluster_number(former_id) == get_cluster_number(cluster_id)
     ][:1]
+
+
+def _list_renamed_heads(
+    head: Version, survivors: Sequence[Survivor], generations: Sequence[Generation]
+) -> list[Version]:
+    """Return a head for each former identifier of the cluster of `head`, newest first.
+
+    Only the records list those from before a `recover --destroyed`, and without their last version.
+    """
+    ranked = {f.cluster_id: (epoch.number, f) for epoch, f in _list_former_heads(head, generations)}
+    epochs = (s.epoch for s in survivors if head.cluster_id in s.epoch.cluster_indexes)
+    for former_id in {key for epoch in epochs for key, _ in epoch.record.final_rounds}:
+        is_renamed = get_cluster_number(former_id) == get_cluster_number(head.cluster_id)
+        if is_renamed and (source := _find_newest(survivors, former_id)):
+            ranked.setdefault(former_id, (source[0], Version(former_id, head.version)))
+    return [former for _, former in sorted(ranked.values(), key=lambda pair: -pair[0])]
 
 
 def _list_former_heads(

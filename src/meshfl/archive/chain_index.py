@@ -45,6 +45,12 @@ class ChainIndex:
         """Return the version number of a held round."""
         return self._numbers[cluster_id][self.rounds[cluster_id].rank(round_number) - 1]
 
+    def list_newest_numbers(self, cluster_id: str, max_version: int, count: int) -> list[int]:
+        """Return the last `count` version numbers of a chain up to `max_version`, ascending."""
+        numbers = self._numbers[cluster_id]
+        stop_index = numbers.rank(max_version)
+        return [numbers[index] for index in range(max(0, stop_index - count), stop_index)]
+
     def add_version(self, version: Version) -> bool:
         """Return False if the chain already has the round or the number of `version`."""
         if is_new := self._insert_version(version):
@@ -55,6 +61,15 @@ class ChainIndex:
         self._numbers[cluster_id].remove(self.get_number(cluster_id, round_number))
         self.rounds[cluster_id].remove(round_number)
         self._write_chain(cluster_id)
+
+    def remove_versions_after(self, max_number: int) -> list[tuple[int, str]]:
+        """Return the number and the cluster identifier of each removed version."""
+        removed = []
+        for cluster_id, numbers in self._numbers.items():
+            while numbers and numbers.max() > max_number:
+                removed.append((numbers.max(), cluster_id))
+                self.remove_round(cluster_id, self.rounds[cluster_id].max())
+        return removed
 
     def _insert_version(self, version: Version) -> bool:
         rounds = self.rounds.setdefault(version.cluster_id, BitMap())

@@ -3,7 +3,8 @@
 A record may name any device that stored its version, and that device may never see the record. So a
 candidate is deleted only on proof that another outcome was committed, and is a saved version only
 on proof of its own commit. For example, a device stores round 5, crashes, and next commits an epoch
-whose head is round 9. The candidate stays undecided until the device has round 5 or 6 from a peer.
+whose head is round 9. If it had accepted the record of round 5, that epoch's lineage proves the
+commit. Otherwise the candidate stays undecided until the device has round 5 or 6 from a peer.
 
 verification/holder_search.py checks these rules exhaustively.
 """
@@ -23,6 +24,14 @@ class Outcome(Enum):
     REJECTED = auto()
 
 
+class AcceptedRecord(Struct, frozen=True, array_like=True):
+    """A proposed record that names a device of the node as a holder of a candidate."""
+
+    branch_id: int
+    holders: tuple[str, ...]
+    validation_loss: float | None
+
+
 class Candidate(Struct, frozen=True, array_like=True):
     # The link that the successor of the base epoch would add to the chain.
     version: Version
@@ -32,6 +41,8 @@ class Candidate(Struct, frozen=True, array_like=True):
     device_id: str
     # Empty if the node's archive already had this model.
     model: bytes
+    # The newest last.
+    records: tuple[AcceptedRecord, ...] = ()
 
 
 def judge_by_epoch(candidate: Candidate, epoch: Epoch) -> Outcome:
@@ -50,6 +61,17 @@ def judge_by_epoch(candidate: Candidate, epoch: Epoch) -> Outcome:
     # A final round proves no rejection: `meshfl recover` may have lacked the last epochs.
     is_next_record = epoch.record.parent_hash == candidate.base_hash and not epoch.starts_generation
     return Outcome.REJECTED if is_next_record else Outcome.UNDECIDED
+
+
+def find_ancestor(candidate: Candidate, epoch: Epoch) -> AcceptedRecord | None:
+    """Return the record of `candidate` that the committed `epoch` descends from, if any.
+
+    None proves no rejection: a record that the node never accepted may have the same version.
+    """
+    if not candidate.records or epoch.number <= candidate.version.version:
+        return None
+    branch_id = epoch.record.lineage.find_branch_id(candidate.version.version)
+    return next((r for r in candidate.records if branch_id and r.branch_id == branch_id), None)
 
 
 def list_deciding_rounds(version: Version, epoch: Epoch) -> BitMap:

@@ -15,13 +15,15 @@ from pyroaring import BitMap
 from meshfl.archive import readiness
 from meshfl.archive.holder_routes import HolderRoutes
 from meshfl.archive.holder_rule import list_deciding_rounds
-from meshfl.archive.pull import MAX_DOUBLING_COUNT, Puller
+from meshfl.archive.pull import MAX_DOUBLING_COUNT, Puller, limit_reply
 from meshfl.archive.reports import build_report
+from meshfl.archive.save_relay import SaveRelay
 from meshfl.archive.search import RETRY_HOP_COUNT, ArchiveSearch
 from meshfl.archive.version_lookup import VersionLookup
 from meshfl.archive.wire.messages import (
     ArchiveMessage,
     HolderRoute,
+    SaveNotice,
     SearchReply,
     SearchRequest,
     VersionQuery,
@@ -60,6 +62,7 @@ class ArchiveKeeper:
         "_puller",
         "_request_heads",
         "_request_round",
+        "_saves",
         "routes",
         "search",
     )
@@ -80,6 +83,9 @@ class ArchiveKeeper:
         self._request_round = request_round
         self.routes = HolderRoutes(port, platform, tree)
         self.search = ArchiveSearch(port, tree, self.routes, self)
+        self._saves = SaveRelay(
+            port, tree, self.routes, platform.hop_seconds, lambda: log.head, self._add_announcement
+        )
         self._puller: Puller | None = None
         # No connected node had any of the rounds in the newest request.
         self._is_unsupplied = False
@@ -121,11 +127,20 @@ class ArchiveKeeper:
         archive = self._platform.archive
         archive.owner_index, archive.owner_epoch = self._port.index, self._log.reported_number
 
+    def handle_parent_change(self) -> None:
+        self.routes.handle_parent_change()
+        self._saves.handle_parent_change()
+
     def handle_message(self, source: int, message: ArchiveMessage) -> None:
         if isinstance(message, SearchReply):
             self.search.handle_reply(source, message)
         elif isinstance(message, HolderRoute):
+            was_route = source in self.routes.by_child
             self.routes.handle_route(source, message)
+            if not was_route and source in self.routes.by_child:
+                self._saves.repeat_announcement(source)
+        elif isinstance(message, SaveNotice):
+            self._saves.handle_notice(source, message)
         else:
             self.search.handle_request(source, message)
 
@@ -137,7 +152,8 @@ class ArchiveKeeper:
             return SearchReply(request.nonce, archive.query_versions(request))
         if request.supplier is not None:
             versions = archive.read_rounds(request.rounds if request.supplier == index else {})
-            return SearchReply(request.nonce, tuple(islice(versions, request.max_count)))
+            supplied = limit_reply(islice(versions, request.max_count), self._port)
+            return SearchReply(request.nonce, tuple(supplied))
         round_count = sum(
             archive.rounds[cluster_id].intersection_cardinality(decode_rounds(encoded))
             for cluster_id, encoded in request.rounds.items()
@@ -154,6 +170,7 @@ class ArchiveKeeper:
             routes.update_routes()
         if not is_owner:
             return
+        self._saves.add_acks(archive.list_acks(log.head))
         if archive.decide_candidates(log.head):
             log.persist_state()
         archive.awaited_number = self._compute_awaited_number()
@@ -165,6 +182,10 @@ class ArchiveKeeper:
                 self._request_heads = ()
             elif not self._has_timer:
                 self._schedule_round_request(0)
+
+    def _add_announcement(self, notice: SaveNotice) -> None:
+        if self._is_owner() and self._platform.archive.add_announcement(notice.acks):
+            self._log.persist_state()
 
     def _is_owner(self) -> bool:
         return self._platform.archive.owner_index == self._port.index

@@ -11,13 +11,15 @@ host/version/<number><id>   a saved version; never deleted
 host/loss/<number><id>      that version's validation loss, if it has one
 host/saved/<number><id>     that version's holders
 host/saved/                 marks a store whose versions of releases up to 0.4 have got holders
+host/unsaved                the versions not known to be saved; see meshfl.archive.save_ledger
+host/salvaged               the head before a repair; see meshfl.archive.salvaged_head
 host/named/<number><id>     further holders, which only releases up to 0.4 wrote
 host/links/<index>          what a device knows of its field links; see meshfl.host.link_hints
 host/index/...              see meshfl.archive.chain_index
 """
 
 import sys
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from functools import cache
 
 import msgspec
@@ -25,6 +27,7 @@ from msgspec import Struct, msgpack
 from pyroaring import BitMap
 
 from meshfl.archive.holder_rule import Candidate
+from meshfl.archive.save_ledger import UNSAVED_KEY, is_saved, read_pending_masks
 from meshfl.archive.wire.messages import ArchivedVersion, VersionKey
 from meshfl.consensus.seals import Seal
 from meshfl.errors import CorruptStoreError, StorageError
@@ -57,6 +60,7 @@ INDEX_PREFIX = b"host/index/"
 LINK_HINT_PREFIX = b"host/links/"
 _LOSS_PREFIX = b"host/loss/"
 _CANDIDATE_PREFIX = b"host/candidate/"
+_COLUMN_PREFIXES = _VERSION_PREFIX, SAVED_PREFIX, NAMED_PREFIX, _LOSS_PREFIX
 # Keys that stay valid without the device states, for example in a replacement store.
 ARCHIVE_PREFIXES = (
     MODEL_PREFIX,
@@ -65,6 +69,7 @@ ARCHIVE_PREFIXES = (
     NAMED_PREFIX,
     _LOSS_PREFIX,
     _CANDIDATE_PREFIX,
+    UNSAVED_KEY,
 )
 # Sorts after every result of build_version_name.
 MAX_VERSION_NAME = b"\xff"
@@ -75,6 +80,13 @@ class StoredVersion(Struct, frozen=True):
     # Empty if a corruption lost them, or until a node has opened a store of release 0.4 or earlier.
     holders: tuple[str, ...]
     validation_loss: float | None = None
+    # False until all holders are known to have fsynced it.
+    is_acknowledged: bool = True
+
+    @property
+    def witnesses(self) -> tuple[str, ...]:
+        """The holders, if the version is known to be saved."""
+        return self.holders if self.is_acknowledged else ()
 
 
 class _StateRow(Struct, frozen=True, array_like=True):
@@ -139,32 +151,16 @@ def read_version_page(
         return {key.removeprefix(prefix): value for key, value in rows}
 
     holders, losses = read_column(SAVED_PREFIX), read_column(_LOSS_PREFIX)
+    pending_masks = read_pending_masks(store)
     return [
         StoredVersion(
-            msgpack.decode(value, type=Version),
+            version := msgpack.decode(value, type=Version),
             decode_holders(holders[name]) if name in holders else (),
             msgpack.decode(losses[name], type=float) if name in losses else None,
+            is_saved(version, pending_masks),
         )
         for name, value in versions.items()
     ]
-
-
-def list_newest_keys(
-    store: Store, cluster_id: str, min_version: int, max_version: int, row_count: int
-) -> list[VersionKey]:
-    start, stop = build_key_range(_VERSION_PREFIX, min_version, max_version)
-    keys: list[VersionKey] = []
-    # The suffix also matches a cluster whose identifier ends with `cluster_id`.
-    while len(keys) < row_count:
-        rows = store.scan_range(
-            start, stop, row_count, descending=True, key_suffix=cluster_id.encode()
-        )
-        page = (parse_version_key(_VERSION_PREFIX, key) for key, _ in rows)
-        keys += (key for key in page if key[1] == cluster_id)
-        if len(rows) < row_count:
-            break
-        stop = rows[-1][0]
-    return keys[:row_count]
 
 
 def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
@@ -172,7 +168,7 @@ def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
 
     The index then shows these versions as missing, and a replica pulls them again.
     """
-    kept_prefixes = MODEL_PREFIX, _CANDIDATE_PREFIX
+    kept_prefixes = MODEL_PREFIX, _CANDIDATE_PREFIX, UNSAVED_KEY
     selected = {key: value for key, value in rows.items() if key.startswith(kept_prefixes)}
     if SAVED_PREFIX in rows:
         selected[SAVED_PREFIX] = rows[SAVED_PREFIX]
@@ -183,6 +179,14 @@ def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
             keys = (prefix + key.removeprefix(_VERSION_PREFIX) for prefix in ARCHIVE_PREFIXES)
             selected.update((key, rows[key]) for key in keys if key in rows)
     return selected
+
+
+def list_intact_heads(rows: Mapping[bytes, bytes]) -> Iterator[tuple[bytes, bytes | None]]:
+    """Yield the encoded head and rival of each state in a damaged store, oldest first."""
+    for key in sorted(key for key in rows if key.startswith(STATE_PREFIX)):
+        for row in msgpack.decode(rows[key], type=list[_StateRow]):
+            if encoded_head := rows.get(PART_PREFIX + row.head_hash):
+                yield encoded_head, row.rival_hash and rows.get(PART_PREFIX + row.rival_hash)
 
 
 def read_model(store: Store, model_hash: bytes) -> bytes | None:
@@ -208,7 +212,7 @@ def list_keys_after(store: Store, number: int) -> list[bytes]:
     """Return the keys of all device state, of the index, and of the versions above `number`."""
     prefixes = STATE_PREFIX, PART_PREFIX, INDEX_PREFIX
     keys = [key for prefix in prefixes for key, _ in store.scan_prefix(prefix)]
-    for prefix in (_VERSION_PREFIX, SAVED_PREFIX, NAMED_PREFIX, _LOSS_PREFIX):
+    for prefix in _COLUMN_PREFIXES:
         first_key = prefix + build_version_name(number + 1, "")
         keys += [key for key, _ in store.scan_prefix(prefix) if key >= first_key]
     versions = (candidate.version for candidate in list_candidates(store))
@@ -272,15 +276,13 @@ def build_version_name(number: int, cluster_id: str) -> bytes:
     return number.to_bytes(8) + cluster_id.encode()
 
 
-def build_key_range(prefix: bytes, min_version: int, max_version: int) -> tuple[bytes, bytes]:
-    """Return the half-open key range of a closed range of version numbers."""
-    start_name, stop_name = (build_version_name(n, "") for n in (min_version, max_version + 1))
-    return prefix + start_name, prefix + stop_name
+def build_version_key(number: int, cluster_id: str) -> bytes:
+    return _VERSION_PREFIX + build_version_name(number, cluster_id)
 
 
-def parse_version_key(prefix: bytes, key: bytes) -> VersionKey:
-    name = key.removeprefix(prefix)
-    return int.from_bytes(name[:8]), name[8:].decode()
+def list_version_keys(number: int, cluster_id: str) -> list[bytes]:
+    """Return the keys of a version, except that of its model."""
+    return [prefix + build_version_name(number, cluster_id) for prefix in _COLUMN_PREFIXES]
 
 
 def encode_version(archived: ArchivedVersion) -> dict[bytes, bytes]:

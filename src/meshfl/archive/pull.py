@@ -4,11 +4,11 @@ One request is outstanding at a time. A request without a supplier finds the nod
 most, and the following ones ask only that node, so no model crosses a link twice.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 from meshfl.archive.search import RETRY_HOP_COUNT, TIMEOUT_HOP_COUNT, ArchiveSearch
-from meshfl.archive.wire.messages import MAX_PULL_COUNT, RangeRequest, SearchReply
+from meshfl.archive.wire.messages import MAX_PULL_COUNT, ArchivedVersion, RangeRequest, SearchReply
 from meshfl.archive.wire.round_coverage import RoundCoverage
 from meshfl.protocol.effects import Port
 from meshfl.protocol.workload import Platform
@@ -22,6 +22,19 @@ STREAM_BUDGET_BYTES = 1 << 20
 FIRST_REQUEST_COUNT = 2
 # Retry delays and timeouts double this many times: a delay to 13 s, or to 7 minutes on field links.
 MAX_DOUBLING_COUNT = 6
+
+
+def get_budget_bytes(port: Port) -> int:
+    return FIELD_BUDGET_BYTES if port.has_field_links else STREAM_BUDGET_BYTES
+
+
+def limit_reply(versions: Iterable[ArchivedVersion], port: Port) -> Iterator[ArchivedVersion]:
+    """End a reply once it fills the budget. The request knows only an earlier model's size."""
+    remaining_bytes = get_budget_bytes(port)
+    for archived in versions:
+        yield archived
+        if (remaining_bytes := remaining_bytes - len(archived.model)) <= 0:
+            return
 
 
 class Puller:
@@ -53,9 +66,8 @@ class Puller:
         if self._request is not None:
             return
         port, platform = self._port, self._platform
-        budget_bytes = FIELD_BUDGET_BYTES if port.has_field_links else STREAM_BUDGET_BYTES
         # A replica outside a cluster must outpace that chain's growth, whatever the model's size.
-        budget_bytes = max(budget_bytes, 2 * self._model_bytes * len(rounds))
+        budget_bytes = max(get_budget_bytes(port), 2 * self._model_bytes * len(rounds))
         interval_seconds = platform.settings.round_interval_seconds * port.has_field_links
         paced_time = self._reply_time + interval_seconds * self._reply_bytes / budget_bytes
         if paced_time - port.get_time() <= platform.hop_seconds:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
+from meshfl.archive.save_ledger import list_unsaved_rounds
 from meshfl.archive.wire.reports import ArchiveReport, VersionHolder
 from meshfl.archive.wire.round_coverage import decode_rounds, encode_rounds, list_due_rounds
 from meshfl.protocol.locations import SAFE_NODE_COUNT, select_locations
@@ -25,6 +26,9 @@ from meshfl.protocol.records import (
 
 # A replica is replaced once it has missed this many collect waves in a row: 4 hours by default.
 MAX_ABSENCE_COUNT = 16
+# On field links, the longest absent ones stay for as long as a replacement would pull their chain,
+# at this many versions of the default model per round.
+FIELD_PULL_COUNT = 12
 
 
 class ChainInputs(NamedTuple):
@@ -33,8 +37,10 @@ class ChainInputs(NamedTuple):
     report: ArchiveReport = ArchiveReport()
     # The first few locations of its voters.
     locations: tuple[int, ...] = ()
-    has_all_voters: bool = False
+    # By cluster, the missing rounds that no voter's node has; see meshfl.archive.round_search.
+    unheld_rounds: Mapping[str, AbstractBitMap] = {}
     revoked: AbstractBitMap = FrozenBitMap()
+    has_field_links: bool = False
 
 
 def plan_chains(
@@ -54,13 +60,15 @@ def plan_chains(
         if cluster_id in head.cluster_indexes and cluster_id not in current_ids:
             chain = replace(chain, final_hash=head.get_head(cluster_id).record_hash)
         candidates = (*(holder.location for holder in new_holders), *inputs.locations)
-        chain = replace(chain, replicas=_plan_replicas(chain, candidates, inputs))
-        chains.append(_plan_gaps(chain, due_rounds.get(cluster_id, 0), inputs))
+        due_round = due_rounds.get(cluster_id, 0)
+        chain = replace(chain, replicas=_plan_replicas(chain, due_round, candidates, inputs))
+        chain = replace(chain, unsaved_rounds=_plan_unsaved_rounds(head, cluster_id, inputs.report))
+        chains.append(_plan_gaps(chain, due_round, inputs))
     return tuple(chains)
 
 
 def _plan_replicas(
-    chain: Chain, candidates: Sequence[int], inputs: ChainInputs
+    chain: Chain, due_round: int, candidates: Sequence[int], inputs: ChainInputs
 ) -> tuple[ChainReplica, ...]:
     reports = [r for r in inputs.report.replicas if chain.cluster_id in r.match_indexes]
     reports.sort(key=lambda report: (-report.match_indexes[chain.cluster_id], report.location))
@@ -72,7 +80,13 @@ def _plan_replicas(
         if replica.location not in present
         and replica.device_index is not None
         and replica.device_index not in inputs.revoked
-        and replica.absence_count + 1 < MAX_ABSENCE_COUNT
+    ]
+    refill_count = due_round // FIELD_PULL_COUNT if inputs.has_field_links else 0
+    absent.sort(key=lambda replica: -replica.absence_count)
+    absent = [
+        replica
+        for rank, replica in enumerate(absent)
+        if replica.absence_count < max(MAX_ABSENCE_COUNT, refill_count * (rank < HOLDER_COUNT))
     ]
     count = max(SAFE_NODE_COUNT, HOLDER_COUNT - len(absent), len(set(present)))
     selected = select_locations((*present, *candidates), min(count, HOLDER_COUNT))
@@ -83,12 +97,18 @@ def _plan_replicas(
     return tuple(sorted((*replicas, *absent), key=lambda replica: replica.location))
 
 
+def _plan_unsaved_rounds(head: Epoch, cluster_id: str, report: ArchiveReport) -> bytes:
+    acks = (ack for ack in report.acks if ack.cluster_id == cluster_id and not ack.pending_mask)
+    saved = {ack.round for ack in acks}
+    rounds = list_unsaved_rounds(head).get(cluster_id, ())
+    return encode_rounds(BitMap(number for number in rounds if number not in saved))
+
+
 def _plan_gaps(chain: Chain, due_round: int, inputs: ChainInputs) -> Chain:
     """Every node reports the missing and lost rounds that it holds, but only replicas the rest."""
     found = decode_rounds((inputs.report.coverage or {}).get(chain.cluster_id, b""))
     lost = BitMap(decode_rounds(chain.lost_rounds))
-    if inputs.has_all_voters:
-        lost |= decode_rounds(chain.missing_rounds)
+    lost.update(inputs.unheld_rounds.get(chain.cluster_id, ()))
     lost -= found
     missing = BitMap(range(1, due_round + 1)) - found - lost
     return replace(chain, missing_rounds=encode_rounds(missing), lost_rounds=encode_rounds(lost))

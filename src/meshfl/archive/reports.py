@@ -6,6 +6,7 @@ from functools import reduce
 from pyroaring import BitMap
 
 from meshfl.archive.readiness import find_unlisted_rounds
+from meshfl.archive.save_ledger import merge_acks
 from meshfl.archive.wire.messages import Archive
 from meshfl.archive.wire.reports import ArchiveReport, ReplicaReport
 from meshfl.archive.wire.round_coverage import (
@@ -33,13 +34,13 @@ def build_report(
         lacking = BitMap(range(1, head.last_rounds[cluster_id] + 2)) - held
         lacking -= decode_rounds(head.chains[cluster_id].lost_rounds)
         match_indexes[cluster_id] = lacking.min() - 1 if lacking else held.max()
-    coverage = encode_coverage(reported)
-    if match_indexes:
-        return ArchiveReport(coverage, (ReplicaReport(location, device_index, match_indexes),))
-    return ArchiveReport(coverage) if coverage else None
+    coverage, acks = encode_coverage(reported), archive.list_acks(head)
+    replicas = (ReplicaReport(location, device_index, match_indexes),) if match_indexes else ()
+    return ArchiveReport(coverage, replicas, acks) if coverage or replicas or acks else None
 
 
 def merge_reports(parts: Sequence[ArchiveReport]) -> ArchiveReport:
     replicas = {replica.location: replica for part in parts for replica in part.replicas}
     coverage = reduce(merge_coverage, (part.coverage for part in parts), None)
-    return ArchiveReport(coverage, tuple(replicas.values()))
+    acks = merge_acks(ack for part in parts for ack in part.acks)
+    return ArchiveReport(coverage, tuple(replicas.values()), acks)

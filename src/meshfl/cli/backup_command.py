@@ -22,10 +22,12 @@ def run_backup(
     The copy holds raw readings. To restore it, make it the stopped node's data directory.
     """
     from meshfl.storage.backup import back_up_directory
+    from meshfl.storage.data_directory import READINGS_FILE
 
     name = read_config(config).name
     data_directory = data_directory or config.with_name(DATA_DIRECTORY)
     size_bytes = back_up_directory(name, data_directory, output_directory)
-    print(
-        f"Backed up {name} to {output_directory} ({size_bytes / 1e6:,.1f} MB, with raw readings)."
-    )
+    content = "with raw readings"
+    if not (output_directory / READINGS_FILE).exists():
+        content = f"without readings, since {data_directory} has no {READINGS_FILE}"
+    print(f"Backed up {name} to {output_directory} ({size_bytes / 1e6:,.1f} MB, {content}).")

@@ -26,6 +26,7 @@ FETCH_THREAD_COUNT = 4
 # The models of a batch are synced together.
 MODELS_PER_BATCH = 256
 GAP_REMEDY = "start or reconnect the other nodes"
+DISK_GAP_REMEDY = "export from the data directory of a replica"
 
 
 @expand_options
@@ -77,15 +78,20 @@ def run_export(
             if exports_candidates:
                 export_candidates(candidates, source, output_path, as_json)
                 return
-            if candidates:
+            for candidate in candidates:
                 typer.echo(
-                    f"warning: this data directory has {len(candidates):,} candidates that an "
-                    "epoch which it lacks may have committed; export them with --candidates",
+                    f"warning: an epoch that this data directory lacks may have committed model "
+                    f"{candidate.model_hash} as {describe_versions([candidate])}; "
+                    "export it with --candidates",
                     err=True,
                 )
         else:
             source = VersionCatalog(client_options.create_client(region), cluster_id)
         versions, gaps, warnings = source.find_versions(selection)
+        remedy = DISK_GAP_REMEDY if data_directory else GAP_REMEDY
+        if data_directory and output_path is None:
+            # A listing of one disk is complete whichever rounds that disk has.
+            gaps, warnings = [], [*gaps, *warnings]
         for warning in warnings:
             typer.echo(f"warning: {warning}", err=True)
         if not versions and (cluster_id, version) != (None, None):
@@ -94,7 +100,7 @@ def run_export(
             raise InputError(f"no saved version matches --cluster and --version; {causes}")
         if gaps and selection.newest_only:
             raise MeshflError(
-                f"the newest versions are unknown: {'; '.join(gaps)}; {GAP_REMEDY}, or select "
+                f"the newest versions are unknown: {'; '.join(gaps)}; {remedy}, or select "
                 f"one with --cluster and --version; newest found: {describe_versions(versions)}"
             )
         if output_path is None:
@@ -102,7 +108,7 @@ def run_export(
         elif versions or not gaps:
             write_models(plan_paths(versions, output_path), source.get_model, as_json)
     if gaps:
-        raise MeshflError(f"the result is incomplete: {'; '.join(gaps)}; {GAP_REMEDY}")
+        raise MeshflError(f"the result is incomplete: {'; '.join(gaps)}; {remedy}")
 
 
 def export_candidates(

@@ -17,11 +17,12 @@ from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.regions import describe_regions
 from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
 from meshfl.client.status import count_voters, format_names
+from meshfl.protocol.levels import FIRST_LEVEL
 from meshfl.protocol.records import Version, get_cluster_number
 from meshfl.protocol.regions import find_cluster_region
 from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 
-# The head may not be saved yet, so the first page of a search for the newest has a few versions.
+# The first page of a search has this many versions of each cluster.
 NEWEST_PAGE_SIZE = 4
 # Nodes that search the mesh in turn. Each search can take QUERY_TIMEOUT_SECONDS.
 MAX_GATEWAY_COUNT = 3
@@ -32,7 +33,7 @@ MAX_MESH_FETCH_COUNT = 2
 class VersionSelection(NamedTuple):
     cluster_id: str | None = None
     version: int | None = None
-    # Only each cluster's newest saved version.
+    # Only each cluster's newest committed version.
     newest_only: bool = False
 
     def select_versions(self, versions: Iterable[SavedVersion]) -> list[SavedVersion]:
@@ -54,9 +55,7 @@ class VersionSelection(NamedTuple):
             rounds = range(1, head.round + 1)
             if self.version is not None:
                 rounds = _list_candidate_rounds(self.version, [*chain, head], head.round)
-            elif self.newest_only and (
-                newest := self.select_versions(v for v in chain if v.witnesses)
-            ):
+            elif self.newest_only and (newest := self.select_versions(chain)):
                 rounds = rounds[newest[0].round :] if newest[0].version < head.version else range(0)
             missing = set(rounds).difference(saved.round for saved in chain)
             if missing and self.may_match(head.cluster_id, found):
@@ -177,12 +176,14 @@ class RegionCatalog:
         is_current = is_whole_fleet or self._search_mesh(selection, found, warnings)
         gaps = self._describe_gaps(selection, found)
         is_open = selection.cluster_id is None or selection.may_match(selection.cluster_id, found)
-        if is_open and not is_whole_fleet:
+        # The records of releases up to 0.4 do not list the former clusters.
+        has_final_rounds = self._fleet.final_rounds or self._fleet.protocol_level > FIRST_LEVEL
+        if is_open and not (is_whole_fleet or (is_current and has_final_rounds)):
             if not (is_current or self._is_past_epoch(selection)):
                 gaps.append(
                     "no responding node takes part in rounds, so others may have newer versions"
                 )
-            # No epoch names the head of a former cluster, so its missing versions leave no gap.
+            # Without a current final round, a former cluster's missing versions leave no gap.
             former_ids = self._select_former_clusters(selection, found)
             names = format_names(former_ids) or "former clusters"
             kind = "newer" if selection.version is None else "matching"
@@ -201,8 +202,10 @@ class RegionCatalog:
                     found = [saved for saved in found if saved.cluster_id != cluster_id]
                 else:
                     gaps.append(problem)
-        listed = (saved for saved in found if saved.witnesses or self._is_past_version(saved))
-        return VersionListing(selection.select_versions(listed), gaps, warnings)
+        if selection.version is None and not selection.newest_only:
+            # The nodes that knew an earlier epoch's version to be saved may be gone.
+            found = [v for v in found if v.witnesses or v.version < self._fleet.epoch]
+        return VersionListing(selection.select_versions(found), gaps, warnings)
 
     def get_model(self, saved: SavedVersion) -> bytes:
         if holder := self._holders.get(saved.model_hash):
@@ -210,11 +213,6 @@ class RegionCatalog:
                 return holder.get_model(saved.model_hash)
         with self._mesh_fetch_slots:
             return self._create_gateway().get_fleet_model(saved)
-
-    def _is_past_version(self, saved: SavedVersion) -> bool:
-        """Return whether `saved` is no longer a head, and so is listed even without witnesses."""
-        head_versions = {head.cluster_id: head.version for head in self._fleet.clusters}
-        return saved.version < head_versions.get(saved.cluster_id, self._fleet.epoch)
 
     def _is_past_epoch(self, selection: VersionSelection) -> bool:
         """Return whether no later epoch can add a match, so that outdated heads suffice."""
@@ -319,9 +317,8 @@ class RegionCatalog:
             page = [saved for saved in first_pages if saved.cluster_id == cluster_id]
             while page:
                 yield from page
-                has_newest = selection.newest_only and any(saved.witnesses for saved in page)
                 has_passed = selection.version is not None and page[0].version <= selection.version
-                if has_newest or has_passed or page[0].round <= min_round:
+                if selection.newest_only or has_passed or page[0].round <= min_round:
                     break
                 page = gateway.list_fleet_versions(
                     MAX_LISTED_COUNT, cluster_id, page[0].version - 1
@@ -339,9 +336,7 @@ class RegionCatalog:
         with suppress(NodeError):
             for head in self._fleet.clusters:
                 if selection.describe_gaps(found, [head]):
-                    rounds = {
-                        v.round for v in found if v.cluster_id == head.cluster_id and v.witnesses
-                    }
+                    rounds = {v.round for v in found if v.cluster_id == head.cluster_id}
                     min_round = next(number for number in count(1) if number not in rounds)
                     versions += self._query_mesh(selection, head.cluster_id, min_round)
         return versions

@@ -41,11 +41,11 @@ class Write:
 
 
 class GroupCommit:
-    def __init__(self, store: Store, location: int = 0, device_id: str = "") -> None:
+    def __init__(self, store: Store, location: int = 0, *device_ids: str) -> None:
         """The other arguments are those of NodeArchive."""
         self._durable, self._sequences = layout.read_states(store)
         self._blob_keys = {key for key, _ in store.scan_prefix(layout.PART_PREFIX)}
-        self.archive = NodeArchive(store, location, device_id)
+        self.archive = NodeArchive(store, location, *device_ids)
         self._queued: dict[int, DurableState] = {}
         # By device, the state of its newest wipe.
         self._empty_states: dict[int, DurableState] = {}
@@ -60,6 +60,7 @@ class GroupCommit:
         self._is_sealing = False
         heads = {state.head for state in self._durable.values()}
         self.newest_epoch = max(heads, key=lambda head: head.number, default=NO_EPOCH)
+        self.archive.restore_epoch(self.newest_epoch)
 
     def get_durable_state(self, index: int) -> DurableState:
         return self._durable.get(index) or DurableState()

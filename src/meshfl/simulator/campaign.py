@@ -218,6 +218,9 @@ def run_case(simulation: Simulation, *, allows_directives: bool = True) -> CaseR
                 is_live = run_phases()
             is_live = is_live and run_storm_phase()
             result.recovery_seconds = simulation.time - result.faults_end_time
+            is_settled = not is_live or durability.run_until_settled(
+                LIVENESS_PHASE_ROUNDS * round_seconds
+            )
             states = Counter((s.state, s.reason) for s in simulation.get_statuses().values())
     except Exception:
         result.failures.append(("exception", traceback.format_exc()))
@@ -233,6 +236,8 @@ def run_case(simulation: Simulation, *, allows_directives: bool = True) -> CaseR
     result.saved_version_count = verdict.saved_version_count
     result.failures += [(violation.rule, violation.message) for violation in verdict.violations]
     result.failures += [("lost_version", loss) for loss in durability.find_losses()][:1]
+    if not is_settled:
+        result.failures.append(("unready", "a node lacks a round, or keeps a decidable candidate"))
     if any(outcome.device_error_count for outcome in simulation.outcomes.values()):
         result.failures.append(("device_error", "a device raised an error; see the log"))
     result.failures += [("wrong_weight", text) for text in find_wrong_weights(simulation)][:1]

@@ -13,6 +13,7 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from meshfl.archive.layout import read_newest_epoch
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.backups import mark_backup
 from meshfl.storage.commit_counter import get_counter_path
@@ -64,6 +65,11 @@ def back_up_directory(node_name: str, data_directory: Path, output_directory: Pa
                 if (owner := read_identity(store)) and owner.node != node_name:
                     raise InputError(f"{data_directory} belongs to {owner.node}, not {node_name}")
                 if name == STATE_FILE:
+                    if READINGS_FILE not in names and read_newest_epoch(store).number <= 0:
+                        raise InputError(
+                            f"no node has run on {data_directory}, so it has no {READINGS_FILE}; "
+                            "pass the --data-dir with which the node runs"
+                        )
                     mark_backup(store)
             get_counter_path(store.path).unlink(missing_ok=True)
         for path in staging_directory.glob(f"{QUARANTINE_PREFIX}*"):

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct, json
 
 from meshfl.archive.layout import list_first_rows, read_states, select_complete_versions
+from meshfl.archive.salvaged_head import build_salvaged_rows
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.backups import mark_backup
 from meshfl.protocol.records import Epoch
@@ -251,11 +252,13 @@ def _replace_corrupt_store(path: Path, rows: SalvagedRows) -> None:
     rejoin as empty.
     """
     keys = {key for key in rows if not key.startswith(b"host/")}
-    keys.update(select_complete_versions(rows), [COMMIT_COUNT_KEY])
+    # A store without an owner may be of an earlier generation, whose head proves no fork.
+    new_rows = build_salvaged_rows(rows) if IDENTITY_KEY in rows else {}
     # The loss of the counter's row alone is no loss of commits.
-    commit_count = read_counter_file(path).to_bytes(8)
+    new_rows[COMMIT_COUNT_KEY] = rows.get(COMMIT_COUNT_KEY, read_counter_file(path).to_bytes(8))
+    keys.update(select_complete_versions(rows), new_rows)
     try:
-        directory = replace_store(path, sorted(keys), lambda key: rows.get(key, commit_count))
+        directory = replace_store(path, sorted(keys), lambda key: new_rows.get(key) or rows[key])
     except UnavailableStoreError as error:
         raise UnavailableStoreError(
             f"{error}; {path} is unchanged, and its repair needs about its size in free space"

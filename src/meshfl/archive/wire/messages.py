@@ -6,6 +6,7 @@ from typing import Annotated, Protocol
 from msgspec import Meta
 from pyroaring import BitMap
 
+from meshfl.archive.wire.reports import SaveAck
 from meshfl.archive.wire.round_coverage import RoundCoverage
 from meshfl.protocol.records import Epoch, Model, Version
 from meshfl.protocol.wire import Count, WireStruct
@@ -83,6 +84,12 @@ class HolderRoute(WireStruct, frozen=True, tag=74):
     holders: bytes
 
 
+class SaveNotice(WireStruct, frozen=True, tag=76):
+    """From level 2: acknowledgments for the root or, from the parent, the saved versions."""
+
+    acks: tuple[SaveAck, ...]
+
+
 class Archive(Protocol):
     """See meshfl.archive.node_archive."""
 
@@ -109,10 +116,16 @@ class Archive(Protocol):
 
     def add_versions(self, versions: Iterable[ArchivedVersion]) -> None: ...
 
+    def list_acks(self, epoch: Epoch) -> tuple[SaveAck, ...]:
+        """Acknowledge the durable versions that `epoch` does not show as saved."""
+
+    def add_announcement(self, acks: Iterable[SaveAck]) -> bool:
+        """Take the versions that all holders have acknowledged. Return whether a write is due."""
+
     def read_rounds(self, coverage: RoundCoverage) -> Iterator[ArchivedVersion]: ...
 
     def query_versions(self, query: VersionQuery) -> tuple[ArchivedVersion, ...]: ...
 
 
 SearchRequest = RangeRequest | VersionQuery
-ArchiveMessage = SearchRequest | SearchReply | HolderRoute
+ArchiveMessage = SearchRequest | SearchReply | HolderRoute | SaveNotice

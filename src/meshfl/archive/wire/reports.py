@@ -22,8 +22,19 @@ class ReplicaReport(WireStruct, frozen=True):
     match_indexes: dict[str, Count]
 
 
+class SaveAck(WireStruct, frozen=True):
+    """The holders that have fsynced a committed version; see meshfl.archive.save_ledger."""
+
+    cluster_id: str
+    round: Count
+    # Bit i is clear once the i-th holder that the record names has acknowledged it.
+    pending_mask: Count = 0
+
+
 class ArchiveReport(WireStruct, frozen=True):
     """The rounds that a subtree's nodes store; see meshfl.archive.reports."""
 
     coverage: RoundCoverage | None = None
     replicas: tuple[ReplicaReport, ...] = ()
+    # From level 2.
+    acks: tuple[SaveAck, ...] = ()

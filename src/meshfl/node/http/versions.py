@@ -67,12 +67,15 @@ class VersionHandlers:
         query.max_version = self._limit_version(query.max_version)
         store, gate = self._node.store, self._node.driver.request_gate
         if query.newest_only:
+            archive = self._node.host.archive
             newest = [
                 saved
-                for cluster_id in list(self._node.host.archive.rounds)
+                for cluster_id in list(archive.rounds)
                 if query.cluster_id in (None, cluster_id)
+                # A former cluster's versions can lie behind all rows of the present ones.
+                for number in archive.list_newest_numbers(cluster_id, query.max_version, 1)
                 async for page in iterate_version_pages(
-                    store, gate, msgspec.structs.replace(query, cluster_id=cluster_id, limit=1)
+                    store, gate, NodeQuery(1, query.include_unsaved, cluster_id, number)
                 )
                 for saved in page
             ]
@@ -114,8 +117,9 @@ class VersionHandlers:
 
     def _limit_version(self, max_version: int) -> int:
         """Exclude the versions of a chain that another one has superseded."""
-        max_valid_version = self._node.host.health.max_valid_version
-        return max_version if max_valid_version is None else min(max_version, max_valid_version)
+        host = self._node.host
+        bounds = max_version, host.health.max_valid_version, host.archive.max_valid_version
+        return min(bound for bound in bounds if bound is not None)
 
     async def _query_mesh(self, query: VersionQuery) -> tuple[ArchivedVersion, ...]:
         try:
@@ -194,7 +198,7 @@ async def _scan_versions(
         yield [
             stored
             for stored in page
-            if (stored.holders or query.include_unsaved)
+            if (stored.witnesses or query.include_unsaved)
             and cluster_id in (None, stored.version.cluster_id)
         ]
         await gate.wait_for_listing_turn()

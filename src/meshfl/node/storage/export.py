@@ -18,7 +18,7 @@ from meshfl.archive.layout import (
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionListing, VersionSelection
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.protocol.records import Version, compute_hash
+from meshfl.protocol.records import NO_EPOCH, Version, compute_hash
 from meshfl.protocol.store import Store
 from meshfl.storage.backup import copy_database
 from meshfl.storage.data_directory import STATE_FILE
@@ -44,7 +44,7 @@ def describe_version(version: Version) -> dict[str, Any]:
 def build_saved_version(stored: StoredVersion) -> SavedVersion:
     return SavedVersion(
         **describe_version(stored.version),
-        witnesses=list(stored.holders),
+        witnesses=list(stored.witnesses),
         validation_loss=stored.validation_loss,
     )
 
@@ -58,17 +58,38 @@ class VersionReader:
         self._read_lock = threading.Lock()
 
     def find_versions(self, selection: VersionSelection) -> VersionListing:
-        """One disk need not hold a whole chain, so its gaps are only warnings."""
-        found = list(map(build_saved_version, list_versions(self._store)))
-        heads: dict[str, SavedVersion | Version] = {saved.cluster_id: saved for saved in found}
-        gaps: list[str] = []
+        """The gaps are those of the clusters of which the disk has any version.
+
+        The disk's newest epoch proves its heads, whose models a device's state may hold.
+        """
+        stored_versions, record = list_versions(self._store), NO_EPOCH.record
         with suppress(CorruptStoreError):
             record = read_newest_epoch(self._store).record
-            heads.update((entry.head.cluster_id, entry.head) for entry in record.clusters)
-            gaps += selection.describe_missing_ends(found, dict(record.final_rounds)).values()
-        gaps += selection.describe_gaps(found, heads.values())
-        warnings = [f"in this data directory, {gap}" for gap in gaps]
-        return VersionListing(selection.select_versions(found), [], warnings)
+        stored_versions += (
+            StoredVersion(entry.head, (), entry.validation_loss)
+            for entry in record.clusters
+            if entry.head.round and read_model(self._store, entry.head.model_hash)
+        )
+        found = list(map(build_saved_version, stored_versions))
+        held_ids = {saved.cluster_id for saved in found}
+        heads: dict[str, SavedVersion | Version] = {saved.cluster_id: saved for saved in found}
+        heads.update((entry.head.cluster_id, entry.head) for entry in record.clusters)
+        ends = selection.describe_missing_ends(found, dict(record.final_rounds))
+        problems = [
+            *ends.items(),
+            *((key, gap) for key in heads for gap in selection.describe_gaps(found, [heads[key]])),
+        ]
+        omitted_ids = ends.keys() if selection.newest_only and not selection.cluster_id else set()
+        listing = VersionListing([], [], [])
+        for cluster_id, problem in problems:
+            is_gap = cluster_id in held_ids and cluster_id not in omitted_ids
+            (listing.gaps if is_gap else listing.warnings).append(
+                f"in this data directory, {problem}"
+            )
+        listing.versions.extend(
+            selection.select_versions(v for v in found if v.cluster_id not in omitted_ids)
+        )
+        return listing
 
     def list_candidates(self, selection: VersionSelection) -> list[SavedVersion]:
         """Return the undecided candidates. An epoch that this disk lacks may have committed one."""

@@ -1,0 +1,59 @@
+"""Remembers the chain of a repaired store's versions, until its node has rejoined one.
+
+A repair keeps the versions and drops the device states, which alone tell their chain. For example,
+a node has committed epochs 1 to 9, and the others have forked the chain after epoch 5. It rejoins
+them as empty, and then deletes its versions 6 to 9. The corrupt original still has those.
+"""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+from msgspec import Struct, msgpack
+
+from meshfl.archive import layout
+from meshfl.consensus.forks import is_conflicting
+from meshfl.protocol.records import NO_EPOCH, Epoch, compute_hash, decode_epoch_record
+from meshfl.protocol.store import Store
+
+SALVAGED_HEAD_KEY = b"host/salvaged"
+
+
+class SalvagedHead(Struct, frozen=True, array_like=True):
+    encoded_record: bytes
+    # The last common ancestor with another chain that the node knew of.
+    max_valid_version: int | None = None
+
+    def decode_epoch(self) -> Epoch:
+        """Return the epoch without its parts."""
+        record = decode_epoch_record(self.encoded_record)
+        epoch_hash, branch_id = compute_hash(self.encoded_record), record.lineage.get_branch_id()
+        return replace(
+            NO_EPOCH, number=record.number, hash=epoch_hash, record=record, branch_id=branch_id
+        )
+
+    def find_fork_number(self, epoch: Epoch) -> int | None:
+        """Return the number of the last common ancestor, if `epoch` is on another chain."""
+        own = self.decode_epoch()
+        if not is_conflicting(own, epoch):
+            return None
+        return own.record.lineage.find_common_number(epoch.record.lineage)
+
+
+def build_salvaged_rows(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
+    """Return the row that names the newest head among the intact `rows` of a corrupt store."""
+    heads = []
+    for encoded_head, encoded_rival in layout.list_intact_heads(rows):
+        record, max_valid_version = decode_epoch_record(encoded_head), None
+        if encoded_rival is not None:
+            rival_lineage = decode_epoch_record(encoded_rival).lineage
+            max_valid_version = record.lineage.find_common_number(rival_lineage)
+        heads.append((record.number, SalvagedHead(encoded_head, max_valid_version)))
+    number, head = max(reversed(heads), key=lambda pair: pair[0], default=(0, None))
+    if number > 0:
+        return {SALVAGED_HEAD_KEY: msgpack.encode(head)}
+    return {SALVAGED_HEAD_KEY: rows[SALVAGED_HEAD_KEY]} if SALVAGED_HEAD_KEY in rows else {}
+
+
+def read_salvaged_head(store: Store) -> SalvagedHead | None:
+    encoded = store.read_value(SALVAGED_HEAD_KEY)
+    return None if encoded is None else msgpack.decode(encoded, type=SalvagedHead)
