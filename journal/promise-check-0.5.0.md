@@ -76,7 +76,7 @@ the 118 s of [run 36](promise-check.md). So each disk replacement on radio can t
 
 | Finding | State |
 |---|---|
-| On `dtls`, a 12 s cut of the proposer just after `recover --destroyed` delayed the generation by 260 s, or by 915 s in a simulation. The next census waited for its backoff, apparently because devices that return to their former tree do not wake the root | Open, as `a_short_cut_of_the_root` |
+| On `dtls`, a 12 s cut of the proposer just after `recover --destroyed` delayed the generation by 260 s, or by 915 s in a simulation. The next census waited for its backoff, apparently because devices that return to their former tree do not wake the root | [Fixed since](bugs/returning-devices-wake-no-root.md) |
 | `/v1/models/{hash}` gave 404 for a model that the node was serving | Fixed in c053b972. One later 404 came as the next version replaced that model |
 | With a region unreachable, `status` through a gateway printed nothing for 188 s | c32ffd29 reports the wait, and adds `--route-timeout`; not checked again |
 | P2's text omitted that a vouched node serves its former version after a clean restart | Corrected in c78931da. The checker exempts such restarts from that rule alone |

@@ -404,12 +404,12 @@ def test_only_a_sample_trains_in_the_first_round_of_a_generation():
     assert (entry.head.round, entry.member_count, entry.training_stride) == (0, 84, 4)
 
 
-@pytest.mark.xfail(strict=True, reason="devices that return to a root's tree do not wake it")
-def test_a_short_cut_of_the_root_delays_a_generation_by_under_half_an_interval():
+@pytest.mark.parametrize("seed", [5, 10, 13, 15, 16, 19])
+def test_a_short_cut_of_the_root_delays_a_generation_by_under_half_an_interval(seed):
     """The root has lacked a quorum for so long that its census backoff is a whole interval."""
     nodes, interval_seconds = range(30), 900
     fleet = LightFleet(30, len(nodes), 1, mean_degree=16, round_interval_seconds=interval_seconds)
-    with start_simulation(fleet, "wisun-150", seed=5) as simulation:
+    with start_simulation(fleet, "wisun-150", seed=seed) as simulation:
 
         def find_root_node():
             return next(n for n, host in simulation.get_hosts().items() if host.get_proposers())
