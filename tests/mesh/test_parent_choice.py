@@ -86,8 +86,11 @@ def test_the_center_replaces_a_root_whose_link_keeps_stalling(
     assert port.send.called != takes_over
 
 
+@pytest.mark.parametrize("round_seconds", [5, 900])
 @pytest.mark.parametrize(("stall_count", "is_damped"), [(1, False), (2, True)])
-def test_a_poor_link_that_returns_is_used_only_after_a_search(stall_count, is_damped):
+def test_a_poor_link_that_returns_is_used_only_after_a_search_of_at_most_one_round(
+    stall_count, is_damped, round_seconds
+):
     def build_beacon(tree_id):
         return Beacon(tree_id, 0, 0, 5.0, OTHER, 0, 1, 0, 1, 0, 0, (), False, 0, PARENT_PATH_COST)
 
@@ -95,6 +98,7 @@ def test_a_poor_link_that_returns_is_used_only_after_a_search(stall_count, is_da
     port.compute_link_cost.return_value = HOP_COST + stall_count * RETRY_COST
     waves = Waves(port, hop_seconds=0.065)
     listener = Mock(get_head=lambda: Mock(number=1, roster=range(100)))
+    listener.get_round_interval.return_value = round_seconds
     tree = FieldTree(
         port, waves, listener, DeviceSpec(0, "d0", (UPLINK,), 9, uplinks=(UPLINK,)), 100
     )
@@ -104,11 +108,13 @@ def test_a_poor_link_that_returns_is_used_only_after_a_search(stall_count, is_da
     tree.handle_link_up(UPLINK)
     assert isinstance(port.send.call_args.args[1], PathRequest) != is_damped
     tree.become_root(0)
+    port.get_time = lambda: 2.0
     tree.handle_beacon(UPLINK, build_beacon(TREE_ID + 1))
     assert waves.position.is_root == is_damped
     if is_damped:
-        _, repeat_beacon = port.call_later.call_args.args
-        port.get_time, port.send = lambda: FIELD_REPAIR_SECONDS, Mock()
+        delay_seconds, repeat_beacon = port.call_later.call_args.args
+        assert 2.0 + delay_seconds == min(round_seconds, FIELD_REPAIR_SECONDS)
+        port.get_time, port.send = lambda: 2.0 + delay_seconds, Mock()
         repeat_beacon()
         assert port.send.call_args.args[0] == UPLINK
         tree.handle_beacon(UPLINK, build_beacon(TREE_ID + 1))
