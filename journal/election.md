@@ -37,3 +37,17 @@ still make two roots resign. Rule 1 then limits the cost to one election. Safety
 The 163 are loops that two crossing reversals close. The device that drops its parent is a root for a moment, and the running root stays.
 
 With the `Tree` of release 0.5.0 on a random 100%, 50% and 10% of the devices, 78, 49 and 10 of 300 deaths had a return to the dead tree. All ended in one tree.
+
+## The healed cut that waited 669 s
+
+On `feeders` with 3,000 devices, the first version after the heal of a cut of 1,200 s came over 10 minutes later. It is no stall. A trace of that case at 26106f47 had these times since the cut (simulated):
+
+| Time | Event |
+|---|---|
+| 524, 746 and 934 s | The majority saves. The last round gives all 8 clusters a version, so the next is due 900 s after its start |
+| 1,200 s | The cut heals |
+| 1,219 s | Enough wakes of the returning devices have reached the root |
+| 1,836 s | The regular round saves |
+
+A round of that fleet takes over 4% of the interval, so [the token bucket](../docs/concepts/mesh.md#pacing) allows no early one. No cluster waited longer than its interval. If a cluster had lacked a version, the root would have
+repeated the round after a quarter of the interval, as it did twice during the cut. Nothing was changed.

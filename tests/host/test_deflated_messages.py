@@ -1,3 +1,5 @@
+import zlib
+
 import pytest
 
 from meshfl.errors import ProtocolError
@@ -13,7 +15,8 @@ def test_a_deflated_message_is_decoded_and_never_longer():
 
 
 def test_a_malformed_or_oversized_deflated_message_is_refused():
-    oversized = deflate_message(encode_message(ModelTransfer(bytes(MAX_FRAME_BYTES))))
+    encoded = encode_message(ModelTransfer(bytes(MAX_FRAME_BYTES)))
+    oversized = b"\xc1" + zlib.compress(encoded, wbits=-zlib.MAX_WBITS)
     for deflated in (oversized, oversized[:100], oversized[:1] + b"\xff" * 8):
         with pytest.raises(ProtocolError, match="malformed"):
             decode_message(deflated)

@@ -16,7 +16,8 @@ from meshfl.protocol.wire import MAX_CLUSTER_COUNT, DeviceIndex
 WIRE_FORMAT_VERSION = 5
 MAX_FRAME_BYTES = 16 << 20
 MAX_MODEL_BYTES = 2 << 20
-# On stream links, a message can span frames. A cluster's sum holds an update and two models.
+# A message can span frames or packets. A cluster's sum holds an update and two models, and its
+# validation three models.
 MAX_MESSAGE_BYTES = 3 * MAX_CLUSTER_COUNT * MAX_MODEL_BYTES + MAX_FRAME_BYTES
 # The largest frame on a field link: IPv6's least MTU of 1,280, less 48 for the IPv6 and UDP
 # headers and 42 for the transport's record.
@@ -77,12 +78,14 @@ def decode_frame(frame: bytes, fragments: bytearray | None = None) -> list[WireE
 @lru_cache(maxsize=16)
 def deflate_message(encoded: bytes) -> bytes:
     """Return the shorter of two encodings that `decode_message` accepts."""
+    if len(encoded) > MAX_FRAME_BYTES:
+        return encoded
     deflated = zlib.compress(encoded, wbits=-zlib.MAX_WBITS)
     return min(encoded, _DEFLATED_PREFIX + deflated, key=len)
 
 
 def decode_message(encoded: bytes) -> Message:
-    return _decode_bytes(_message_decoder, _inflate_message(encoded))
+    return _decode_bytes(_message_decoder, _inflate_message(encoded), MAX_MESSAGE_BYTES)
 
 
 def decode_border_frame(frame: bytes) -> BorderFrame:
