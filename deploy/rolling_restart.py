@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 from threading import Event
 
-from meshfl.admin.registry import select_regions
+from meshfl.admin.regional_changes import create_region_loop
 from meshfl.admin.rolling_restart import RollingRestart
 from meshfl.errors import MeshflError
 from meshfl.node.addresses import parse_address
@@ -64,7 +64,7 @@ def main() -> None:
     try:
         concurrency = max(arguments.concurrency, 1)
         restart_batch = partial(restart_nodes, command=arguments.command, concurrency=concurrency)
-        for name in select_regions(arguments.state, arguments.region):
+        for name in create_region_loop(arguments.state, arguments.region).names:
             restart = RollingRestart(arguments.state, arguments.skip, arguments.timeout, name)
             restart.restart_fleet(
                 restart_batch, partial(print, *[f"{name}:"] * bool(name), flush=True)

@@ -27,12 +27,14 @@ READINGS = [
 ]
 
 
-def change_fleet(fleet, *arguments):
+def change_fleet(fleet, *arguments, expected_text="Published to 1 "):
     """Run `meshfl device`, publishing to node-0 alone so that the mesh must spread the change."""
     options = ["--state", fleet.state, "--url", fleet.get_entry(0).api_url]
-    output = run_command("device", *arguments, *options).output
-    assert "Published to 1 " in output
-    return output
+    if expected_text.startswith("Published"):
+        wait_until(lambda: fleet.get_client(0).get_changes(limit=0).reaches_majority)
+    result = run_command("device", *arguments, *options)
+    assert result.exit_code == 0 and expected_text in result.output
+    return result.output
 
 
 @pytest.mark.parametrize("transport", ["stream", "dtls"])
@@ -77,7 +79,9 @@ def test_changes_on_shared_nodes_are_durable_and_need_no_quorum(create_fleet):
 
     fleet.send_command(0, BlockPeers(["node-1"], ["node-1"]))
     wait_until(lambda: get_metric(client, "meshfl_peer_up", peer="node-0") == 0)
-    assert "no epoch has committed" in change_fleet(fleet, "revoke", revoked_id)
+    wait_until(lambda: not fleet.get_client(0).get_changes(limit=0).reaches_majority)
+    output = change_fleet(fleet, "revoke", revoked_id, expected_text="no contact with a majority")
+    assert "no epoch has committed" in output and "Published" not in output
     fleet.processes[0].kill()
     fleet.wait_for_exit(0)
     assert client.get_device(revoked_id)

@@ -11,6 +11,7 @@ from meshfl.errors import ProtocolError
 from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import (
+    BorderChange,
     CertificateRevocation,
     DeviceReset,
     EnrollmentRange,
@@ -146,3 +147,13 @@ def test_a_lagging_chain_never_revokes_the_key_of_the_kept_replacement():
             assert not logs[0].is_key_revoked("node-1", 10)
     assert logs[0].head_hash == logs[1].head_hash
     assert logs[0].branch_digest == logs[1].branch_digest != 0
+
+
+def test_a_foreign_key_stays_revoked_and_the_kept_foreign_key_valid():
+    def build_border_change(node, serial):
+        return BorderChange(0, [], [], minimum_serials={node: serial})
+
+    discarded = build_border_change("node-7", 50), build_border_change("node-8", 50)
+    log = build_log(discarded, [build_border_change("node-8", 40), RESOLUTION])
+    assert log.term == 1 and log.is_key_revoked("node-7", 0)
+    assert [log.is_key_revoked("node-8", serial) for serial in (0, 40)] == [True, False]

@@ -9,6 +9,7 @@ import pytest
 from meshfl.admin import destroyed_devices
 from meshfl.admin.discovery import connect_fleet
 from meshfl.admin.recovery import EPOCH_STRIDE
+from meshfl.admin.regional_changes import RegionalChanges
 from meshfl.admin.registry import read_registry
 from meshfl.api import InputError, MeshflError
 from meshfl.archive.layout import list_versions
@@ -153,7 +154,10 @@ def test_too_few_survivors_and_bad_lists_sign_nothing_and_an_interrupted_run_res
     stale_state = copy_state(fleet)
     with patch.object(destroyed_devices, "issue_change", side_effect=KeyboardInterrupt):
         assert run_command(*command).exit_code
-    assert count_changes(fleet) == 1
+    assert count_changes(fleet) == 0
+    with patch.object(RegionalChanges, "publish_regions", side_effect=KeyboardInterrupt):
+        assert run_command(*command).exit_code
+    assert count_changes(fleet) == 2
     assert "revokes 0 devices" in run_command(*command, "--dry-run").output
     assert fleet.get_client(0).get_changes(0, limit=0).change_count == 0
     assert "Resumed at epoch" in run_command(*command).output

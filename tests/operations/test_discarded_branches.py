@@ -2,13 +2,14 @@
 
 import pytest
 
+from meshfl import api
 from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.options import ExitCode
 from tests.admin.test_life_cycle import READINGS
-from tests.operations.test_change_conflicts import copy_state, run_device_command
+from tests.operations.test_change_conflicts import copy_state, isolate_last_node, run_device_command
 from tests.support.commands import run_json
 from tests.support.waiting import wait_until
 
@@ -190,3 +191,50 @@ def test_a_discarded_node_stops_cleanly_while_it_asks_for_a_later_term(create_fl
     fleet.processes[4].terminate()
     assert fleet.wait_for_exit(4) == ExitCode.STOPPED
     assert "Traceback" not in fleet.read_log(4)
+
+
+@pytest.mark.parametrize("gateway_node", [0, 2])
+def test_a_kept_freeze_takes_effect_after_epochs_applied_the_other_branch(
+    create_fleet, gateway_node
+):
+    """Only node 0 has the other branch, and so shows where it forks."""
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    copy, urls = copy_state(fleet), [fleet.get_entry(node).api_url for node in range(3)]
+    isolate_last_node(fleet, True)
+    assert api.set_frozen(fleet.state, True, urls=urls[2:], wait_seconds=0) is None
+    for step_count in 2, 3:
+        assert api.set_settings(copy, {"gossip_steps": step_count}, urls=urls[:1])
+    isolate_last_node(fleet, False)
+    wait_until(lambda: fleet.get_client(2).get_fleet().applied_change_count == 2)
+    run_device_command(fleet.state, "publish", "--keep", "local", "--url", urls[gateway_node])
+    wait_until(lambda: fleet.get_client(0).get_fleet().clusters[0].frozen)
+
+
+def test_a_resolution_repeats_no_directive_from_before_the_fork(create_fleet):
+    fleet = create_fleet(6, 1)
+    fleet.start_all()
+    assert api.set_frozen(fleet.state, True)
+    assert api.set_frozen(copy_state(fleet), False)
+    fleet.stop_node(0)
+    run_device_command(fleet.state, "replace", read_registry(fleet.state).device_ids[0])
+    fleet.start_all()
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    assert len(read_registry(fleet.state).changes) == 3
+
+
+def test_the_devices_of_a_discarded_enrollment_lose_their_votes(create_fleet):
+    fleet = create_fleet(6, 1)
+    copy, device_ids = copy_state(fleet), read_registry(fleet.state).device_ids
+    run_device_command(fleet.state, "replace", device_ids[0])
+    fleet.start_all()
+    client, options = fleet.get_client(0), ("--neighbors", device_ids[1], "--node", "node-0")
+    for device_id in "first", "second":
+        run_device_command(copy, "enroll", device_id, *options)
+    wait_until(lambda: client.get_fleet().roster_size == 8)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    wait_until(lambda: client.get_fleet().roster_size == 6)
+    run_device_command(copy, "publish", "--keep", "fleet")
+    run_device_command(copy, "enroll", "third", *options)
+    wait_until(lambda: client.get_fleet().roster_size == 7)
+    assert read_registry(copy).device_ids == [*device_ids, None, None, "third"]

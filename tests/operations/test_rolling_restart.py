@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from meshfl.admin.rolling_restart import RollingRestart, wait_until_ready
 from meshfl.client.node import NodeClient
 from meshfl.errors import MeshflError
+from tests.support.commands import run_command
 from tests.support.waiting import TIMEOUT_SECONDS
 
 SCRIPT = Path(__file__).parents[2] / "deploy/rolling_restart.py"
@@ -76,3 +77,20 @@ def test_nothing_restarts_while_a_ready_node_is_absent_from_the_rounds(create_fl
     wait_until_ready([fleet.get_client(node) for node in range(3)], TIMEOUT_SECONDS)
     with pytest.raises(MeshflError, match="node-1: it is at epoch 1, and the fleet at epoch"):
         RollingRestart(fleet.state, (), 3).restart_fleet(lambda _: pytest.fail("restarted"), print)
+
+
+@pytest.mark.parametrize("restored_names", [["operator"], ["operator", "nodes.json"]])
+def test_a_restored_backup_restarts_a_node_that_was_enrolled_later(create_fleet, restored_names):
+    fleet = create_fleet(3, 3)
+    fleet.start_all()
+    paths = (fleet.state / name for name in restored_names)
+    backup = {f: f.read_bytes() for path in paths for f in (path, *path.glob("*")) if f.is_file()}
+    options = "--neighbors", fleet.get_device_id(0), "--state", fleet.state
+    assert run_command("device", "enroll", "d0000003", *options).exit_code == 0
+    fleet.start_node(3)
+    fleet.wait_for_new_version(*range(4))
+    for path, content in backup.items():
+        path.write_bytes(content)
+    entries = []
+    RollingRestart(fleet.state, (), TIMEOUT_SECONDS).restart_fleet(entries.extend, print)
+    assert sorted(entry.name for entry in entries) == [f"node-{node}" for node in range(4)]

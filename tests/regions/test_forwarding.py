@@ -107,11 +107,14 @@ def test_a_far_region_learns_of_a_change_that_cuts_its_route(create_towns, is_de
     url = "--url", fleet.get_entry(0).api_url
     wait_until(fleet.get_client(0).enter_region("b").enter_region("c").get_fleet)
     if is_deferred:
-        fleet.run_command(*command, "--url", f"http://127.0.0.1:{allocate_ports(1)[0]}")
-        run_command("device", "publish", "--state", fleet.state, *url)
-    else:
-        fleet.run_command(*command, *url)
+        closed_url = f"http://127.0.0.1:{allocate_ports(1)[0]}"
+        assert run_command(*command, "--state", fleet.state, "--url", closed_url).exit_code == 2
+        command = "device", "publish"
+    result = run_command(*command, "--state", fleet.state, *url)
     assert fleet.wait_for_exit(2) == ExitCode.REVOKED
+    # The only node of "c" has stopped, so nothing shows that the change spreads there.
+    assert result.exit_code == 2 and "error: region 'c'" in result.output
+    assert "region 'b': Published" in result.output
 
 
 def test_a_change_takes_another_route_if_its_own_fails(create_towns):

@@ -111,8 +111,9 @@ def test_a_gateway_of_one_island_names_the_others(create_towns):
     hour = f"{datetime.now(UTC):%Y-%m-%dT%H}:00:00Z"
     weather_path.write_text(f"issue_time,timestamp,temperature_c\n{hour},{hour},7\n")
     command = "fleet", "weather", weather_path
-    output = fleet.run_command(*command, "--url", fleet.get_entry(1).api_url)
-    assert "no border link leads to the region 'a'" in output
+    with pytest.raises(MeshflError, match="no border link leads to the region 'a'"):
+        fleet.run_command(*command, "--url", fleet.get_entry(1).api_url)
+    assert fleet.get_client(1).get_weather().zones
     assert "no border link" not in fleet.run_command(*command)
 
 

@@ -1,7 +1,12 @@
-"""The operator's changes to border links. Both regions of a link sign their own end of it."""
+"""The operator's changes to border links. Both regions of a link sign their own end of it.
+
+Invariant: a region has no link to a revoked foreign device, and refuses each revoked key of the
+nodes that its links lead to. `align_borders` signs what is missing, whatever the cause.
+"""
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Container, Iterable
+from functools import cache
 from typing import NamedTuple
 
 from msgspec import msgpack
@@ -10,10 +15,11 @@ from msgspec.structs import replace
 from meshfl.admin.change_signing import issue_change
 from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.regional_changes import RegionalChanges
-from meshfl.admin.registry import NodeRecord, OperatorState, Registry
+from meshfl.admin.registry import OperatorState, Registry
 from meshfl.client.regions import describe_regions
 from meshfl.errors import InputError
 from meshfl.node.changes import BorderChange
+from meshfl.node.config import parse_node_number
 from meshfl.protocol.borders import BorderLink
 
 
@@ -52,38 +58,85 @@ def change_border_links(
     if directed_pairs and not any(changed.values()):
         first, second = (end.device_id for end in directed_pairs[0])
         raise InputError(f"{first!r} and {second!r} are {'already' if is_added else 'not'} linked")
+    planner = _BorderPlanner(changes)
     for name, region_links in changed.items():
         if region_links and is_added:
-            _issue_border_change(states[name], BorderChange(0, region_links, [], addresses[name]))
+            change = BorderChange(0, region_links, [], addresses[name])
+            _issue_border_change(states[name], planner.plan_change(name, change))
         elif region_links:
             _issue_border_change(states[name], BorderChange(0, [], region_links))
 
 
-def announce_revocations(
-    changes: RegionalChanges, state: OperatorState, indexes: Container[int]
-) -> list[str]:
-    """Make the adjacent regions drop their links to revoked devices, and refuse emptied nodes.
+class _BorderPlanner:
+    """Compares the registries as they are at its first use of each."""
 
-    Return the names of those regions.
-    """
-    if not state.registry.region.name:
-        return []
-    hosts, serial = state.registry.map_device_hosts(), state.registry.last_serial
-    groups = _group_by_region(list_border_links(state.registry, indexes))
-    for name, links in groups.items():
-        entries = [hosts[link.device].entry for link in links]
-        removed = [
-            BorderLink(link.neighbor, state.registry.region.name, link.device, entry.name)
-            for link, entry in zip(links, entries, strict=True)
-        ]
-        serials = {entry.name: serial for entry in entries if not entry.device_count}
-        _issue_border_change(changes.open_region(name), BorderChange(0, [], removed, {}, serials))
-    return list(groups)
+    def __init__(self, changes: RegionalChanges) -> None:
+        self._get_registry = get_registry = cache(changes.get_registry)
+        self._get_log = cache(lambda name: get_registry(name).build_change_log())
+
+    def plan_alignment(self, name: str) -> BorderChange | None:
+        """Return the change that the region `name` needs for its present links, if any."""
+        links = _list_present_links(self._get_registry(name))
+        change = self.plan_change(name, BorderChange(0, [], []), links)
+        return change if change.removed or change.minimum_serials else None
+
+    def plan_change(
+        self, name: str, change: BorderChange, present_links: Iterable[BorderLink] = ()
+    ) -> BorderChange:
+        """Extend `change` by the revocations at the far ends of its links and `present_links`."""
+        removed, addresses, serials = [], dict(change.addresses), {}
+        for link in (*change.added, *present_links):
+            foreign = self._get_registry(link.region)
+            # This copy may lack the neighbor's enrollment, or have discarded it.
+            if link.neighbor >= len(foreign.device_ids) or not (
+                record := foreign.find_node(parse_node_number(link.node))
+            ):
+                continue
+            if foreign.device_ids[link.neighbor] is None:
+                removed.append(link)
+            is_revoked = self._get_log(link.region).is_key_revoked
+            if not record.entry.device_count or is_revoked(link.node, record.serial):
+                needed_serial = record.serial + 1
+            else:
+                needed_serial = record.serial if is_revoked(link.node, record.serial - 1) else 0
+            if needed_serial > self._get_log(name).get_minimum_serial(link.node):
+                if record.entry.device_count:
+                    serials[link.node] = needed_serial
+                    addresses[link.node] = record.entry.mesh_address
+                else:
+                    # Another copy may have issued a later key.
+                    serials[link.node] = max(needed_serial, foreign.last_serial)
+        return replace(change, removed=removed, addresses=addresses, minimum_serials=serials)
+
+
+def align_borders(changes: RegionalChanges, names: Iterable[str]) -> None:
+    """Sign, in each region of `names`, the foreign revocations and replacements that it lacks."""
+    names = list(changes.open_regions(names))
+    planner = _BorderPlanner(changes)
+    for name, change in {name: planner.plan_alignment(name) for name in names}.items():
+        if change:
+            _issue_border_change(changes.open_region(name), change)
+
+
+def list_unaligned_regions(changes: RegionalChanges) -> list[str]:
+    """Return those in which `align_borders` would sign, without opening a region."""
+    planner = _BorderPlanner(changes)
+    return [name for name in changes.active_names if name and planner.plan_alignment(name)]
+
+
+def list_linked_regions(registry: Registry, devices: Container[int]) -> list[str]:
+    """Return the regions that the indexes `devices` are linked to, or were until revoked."""
+    links = list_border_links(registry, devices) if registry.region.name else []
+    return sorted({link.region for link in links})
+
+
+def _list_present_links(registry: Registry) -> list[BorderLink]:
+    devices = {index for index, device_id in enumerate(registry.device_ids) if device_id}
+    return list_border_links(registry, devices)
 
 
 def list_adjacent_regions(registry: Registry) -> set[str]:
-    devices = {index for index, device_id in enumerate(registry.device_ids) if device_id}
-    return {link.region for link in list_border_links(registry, devices)}
+    return {link.region for link in _list_present_links(registry)}
 
 
 def find_separated_regions(
@@ -100,33 +153,19 @@ def find_separated_regions(
 
 
 def check_region_routes(changes: RegionalChanges, start: str, targets: Iterable[str]) -> None:
-    """Raise InputError unless border links still lead from the region `start` to `targets`."""
+    """Raise InputError unless border links still join those of the regions that have devices.
+
+    It catches up with each region that the search crosses.
+    """
+    ends = [name for name in (start, *targets) if any(changes.list_device_ids(name))]
     if names := find_separated_regions(
-        [start], targets, lambda name: list_adjacent_regions(changes.get_registry(name))
+        ends[:1], ends, lambda name: list_adjacent_regions(changes.open_region(name).registry)
     ):
         raise InputError(
-            f"this would leave no route between the region {start!r} and the "
+            f"this would leave no route between the region {ends[0]!r} and the "
             f"{describe_regions(names)}, so nothing was changed; each side would need its own "
             "gateway; add a route with `meshfl link add`, or pass --force to ignore this warning"
         )
-
-
-def announce_replacement(
-    changes: RegionalChanges, state: OperatorState, record: NodeRecord
-) -> None:
-    """Make the adjacent regions refuse the node's earlier keys, and dial its present address."""
-    indexes, entry = {*range(*record.initial_devices), *record.enrolled_devices}, record.entry
-    change = BorderChange(0, [], [], {entry.name: entry.mesh_address}, {entry.name: record.serial})
-    links = list_border_links(state.registry, indexes) if state.registry.region.name else []
-    for name in _group_by_region(links):
-        _issue_border_change(changes.open_region(name), change)
-
-
-def _group_by_region(links: Iterable[BorderLink]) -> dict[str, list[BorderLink]]:
-    groups = defaultdict(list)
-    for link in links:
-        groups[link.region].append(link)
-    return groups
 
 
 def _issue_border_change(state: OperatorState, change: BorderChange) -> None:

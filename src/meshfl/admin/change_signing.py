@@ -10,6 +10,12 @@ from meshfl.node.changes import Change, list_chain_hashes, sign_change
 
 # In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 25,000 enrollments.
 MAX_CHANGE_BYTES = 6_000_000
+# In Base64, and after a page of other changes, it must fit into the 1 MiB that can cross a border.
+MAX_REGIONAL_CHANGE_BYTES = 600_000
+
+
+class OversizedChangeError(InputError):
+    pass
 
 
 def issue_change(
@@ -23,9 +29,10 @@ def issue_change(
         term=term or state.registry.get_term(),
     )
     signed_change = sign_change(change, state.authority.sign_payload)
-    if len(signed_change) > MAX_CHANGE_BYTES:
-        raise InputError(
-            f"the change has {len(signed_change):,} bytes, and the limit is {MAX_CHANGE_BYTES:,}; "
+    limit_bytes = MAX_REGIONAL_CHANGE_BYTES if state.registry.region.name else MAX_CHANGE_BYTES
+    if len(signed_change) > limit_bytes:
+        raise OversizedChangeError(
+            f"the change has {len(signed_change):,} bytes, and the limit is {limit_bytes:,}; "
             "split the file"
         )
     changes.append(signed_change)

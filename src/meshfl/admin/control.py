@@ -116,7 +116,7 @@ def set_frozen(
     # A resumed cluster may end in the same epoch.
     if fleet and is_frozen and cluster_id is not None:
         # A gateway that lagged may have named a cluster that no longer exists.
-        _find_cluster(fleet, resolve_cluster_id(cluster_id, (c.cluster_id for c in fleet.clusters)))
+        find_renamed_cluster(fleet, cluster_id)
     return fleet
 
 
@@ -136,15 +136,17 @@ def roll_back_cluster(
 
     arguments = _select_cluster_region(state_directory, cluster_id, arguments)
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
-    rollback = _find_cluster(fleet, cluster_id).rollback if fleet else None
-    if rollback and rollback.state == "failed" and rollback.version == version:
+    if fleet is None:
+        return None
+    rollback = find_renamed_cluster(fleet, cluster_id).rollback
+    if rollback is None or (rollback.state == "failed" and rollback.version == version):
         raise MeshflError(
             f"no reachable device has saved version {version} of {cluster_id}, so its model is "
             "unchanged; check the number with `meshfl export`, or reconnect its witnesses and "
             "retry; a rollback cannot reach a version from before `meshfl recover` or a change of "
             "horizon or model, which has another cluster identifier"
         )
-    if rollback and rollback.version != version:
+    if rollback.version != version:
         raise MeshflError(
             f"the rollback of {cluster_id} to version {version} failed or was superseded; "
             f"another one, to version {rollback.version}, is {rollback.state}"
@@ -270,6 +272,12 @@ def _build_policy(registry: "Registry", fleet: FleetInfo) -> Policy:
     return policy
 
 
+def find_renamed_cluster(fleet: FleetInfo, cluster_id: str) -> ClusterInfo:
+    """Return the cluster that a directive for `cluster_id` applies to."""
+    cluster_ids = (cluster.cluster_id for cluster in fleet.clusters)
+    return _find_cluster(fleet, resolve_cluster_id(cluster_id, cluster_ids))
+
+
 def _find_cluster(fleet: FleetInfo, cluster_id: str) -> ClusterInfo:
     clusters = {cluster.cluster_id: cluster for cluster in fleet.clusters}
     if cluster_id not in clusters:
@@ -319,7 +327,7 @@ def _issue_directive(
 
     def note_settings(values: Mapping[str, Any]) -> None:
         # The file describes the whole fleet.
-        if not loop.errors and loop.names == changes.region_names:
+        if not loop.errors and loop.names == changes.active_names:
             write_changed_settings(state_directory, values)
 
     def wait_for_region(name: str) -> FleetInfo | None:
@@ -328,10 +336,7 @@ def _issue_directive(
             return previous
         note_settings(dict(_build_policy(change.state.registry, previous).settings))
         if not change.published_urls:
-            raise MeshflError(
-                "the change is signed and may take effect, but no node confirmed that it is "
-                "stored; check `meshfl status`, and run `meshfl device publish`"
-            )
+            raise MeshflError(change.describe_problem())
         if fleet := _wait_for_directive(change, client, directive, deadline - time.monotonic()):
             note_settings(fleet.changed_settings)
             check_epoch(fleet)
@@ -365,6 +370,7 @@ def _wait_for_directive(
     change: "FleetChange", client: FleetClient, directive: Directive, wait_seconds: float
 ) -> FleetInfo | None:
     """Return an epoch that has applied the newest change of the registry, or None on timeout."""
+    from meshfl.admin.delivery import RETRY_SECONDS, upload_changes
     from meshfl.admin.gateways import find_gateways
     from meshfl.admin.publishing import ChangeConflictError, catch_up_registry
     from meshfl.node.changes import list_chain_hashes
@@ -374,7 +380,12 @@ def _wait_for_directive(
         len(state.registry.changes),
         list_chain_hashes(state.registry.changes),
     )
+    is_isolated = change.has_failed
     while True:
+        if is_isolated and time.monotonic() < deadline:
+            # A border device that is in contact with its region may have become reachable.
+            result = upload_changes(change.gateways[0], state.registry.changes)
+            is_isolated = isinstance(result, NodeError) or not result.reaches_majority
         # The change is stored, so it takes effect although a gateway restarts meanwhile.
         with suppress(NodeError):
             fleet = client.get_fleet()
@@ -391,15 +402,18 @@ def _wait_for_directive(
                 return fleet
         if time.monotonic() >= deadline:
             return None
-        time.sleep(POLL_SECONDS)
+        time.sleep(RETRY_SECONDS if is_isolated else POLL_SECONDS)
 
 
 def _is_pending(fleet: FleetInfo, directive: Directive, *, is_newest: bool) -> bool:
     """If `directive` is the newest change, another rollback is shown only after it has failed."""
     if isinstance(directive, Activate):
         return fleet.pending_level == directive.level
-    return isinstance(directive, Rollback) and any(
+    if not isinstance(directive, Rollback):
+        return False
+    cluster_id = resolve_cluster_id(directive.cluster_id, (c.cluster_id for c in fleet.clusters))
+    return any(
         c.rollback.state == "pending" and (c.rollback.version == directive.version or not is_newest)
         for c in fleet.clusters
-        if c.cluster_id == directive.cluster_id and c.rollback
+        if c.cluster_id == cluster_id and c.rollback
     )

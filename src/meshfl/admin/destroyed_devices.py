@@ -76,7 +76,7 @@ def declare_destroyed(
     report_plan: Callable[[RegionStatement], None] = lambda statement: None,
 ) -> list[RegionStatement]:
     """Resume each region that has devices in the file `path`, or only `region`."""
-    with open_regional_changes(state_directory, urls) as changes:
+    with open_regional_changes(state_directory, urls, publishes=not dry_run) as changes:
         with open_listed_devices(path) as devices:
             groups = _group_devices(changes, devices)
         names = [name for name in select_regions(state_directory, region) if name in groups]
@@ -96,9 +96,7 @@ def declare_destroyed(
         for statement in statements.values():
             report_plan(statement)
         resumed = {n: s for n, s in statements.items() if s.action is Action.RESUME and not dry_run}
-        if dry_run:
-            # An interrupted run may have left changes that are not published yet.
-            changes.changes.clear()
+        changes.required_names.update(resumed)
         for name, statement in resumed.items():
             _sign_statement(changes, name, statement)
     deadline, loop = time.monotonic() + wait_seconds, RegionLoop(resumed)

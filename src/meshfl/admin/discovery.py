@@ -60,20 +60,24 @@ def connect_fleet(
     )
     if region is not None and entries and not any(entry.region == region for entry in entries):
         raise InputError(f"the fleet has no region {region!r}; `meshfl status` lists them")
+    active_regions = {entry.region for entry in entries if entry.region}
+    create_fleet = partial(
+        FleetClient, load_names=load_names, region=region, active_regions=active_regions
+    )
     if not urls:
         node_regions = {
             create_client(e.api_url, name=e.name, write_token_file=_locate_write_token(e)): e.region
             for e in entries
             if region in (None, e.region)
         }
-        return FleetClient(list(node_regions), load_names, node_regions=node_regions, region=region)
+        return create_fleet(list(node_regions), node_regions=node_regions)
     nodes = []
     for url in dict.fromkeys(url.rstrip("/") for url in urls):
         # Nodes on different machines can have the same loopback URL.
         matches = [entry for entry in entries if entry.api_url == url]
         token_file = _locate_write_token(matches[0]) if len(matches) == 1 else None
         nodes.append(create_client(url, write_token_file=token_file))
-    return FleetClient(nodes, load_names, region=region, crosses_borders=True)
+    return create_fleet(nodes, crosses_borders=True)
 
 
 def _load_device_names(state_directory: Path, region_name: str) -> DeviceNames:

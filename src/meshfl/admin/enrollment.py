@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -9,7 +10,7 @@ from typing import NamedTuple
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from meshfl.admin.change_signing import issue_change
+from meshfl.admin.change_signing import OversizedChangeError, issue_change
 from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.new_sites import plan_new_sites
 from meshfl.admin.node_directories import write_node_directories
@@ -21,8 +22,9 @@ from meshfl.admin.node_records import (
     describe_new_node,
     move_node,
 )
-from meshfl.admin.ratings import assign_ratings, write_ratings
+from meshfl.admin.ratings import assign_ratings, reload_ratings, write_ratings
 from meshfl.admin.registry import NodeRecord, OperatorState
+from meshfl.client.schema import CHANGE_PAGE_BYTES
 from meshfl.errors import FieldError, InputError
 from meshfl.node import config as files
 from meshfl.node.changes import (
@@ -84,10 +86,9 @@ def enroll_devices(
         record.enrolled_devices.append(spec.index)
         adjust_device_count(record, 1)
         registry.device_ids.append(device.device_id)
-    build_change = partial(build_enrollment_batch, specs=specs, get_contact=fleet.get_contact)
     hosts = {spec.device_id: fleet.hosts[spec.index] for spec in specs}
     rated_records = assign_ratings({d.device_id: d.rating_kw for d in devices}, hosts)
-    issue = partial(_issue_with_keys, state, new_records, build_change)
+    issue = partial(_issue_enrollment_batches, state, fleet, specs)
     if len(new_records) == len(specs) and all(
         len(msgpack.encode(body)) <= MAX_BODY_BYTES for body in _build_bodies(fleet, specs)
     ):
@@ -96,7 +97,7 @@ def enroll_devices(
             registry.unpublished_enrollments.append(spec.index)
         issue = partial(_issue_enrollment_range, state, fleet, specs)
     _provision_nodes(state, new_records, issue)
-    write_ratings(record for record in rated_records if record.entry.name in fleet.nodes)
+    write_ratings(state, (record for record in rated_records if record.entry.name in fleet.nodes))
     state.save_registry()
     return [record.entry for record in hosts.values()]
 
@@ -125,6 +126,7 @@ def replace_device(
         issue_change(state, lambda number: DeviceReset(number, index))
         state.save_registry()
         return None
+    reload_ratings(record)
     record.save_predecessor()
     if is_moved:
         move_node(record, *plan_new_sites(state, [address or entry.mesh_address], api_port, entry))
@@ -200,6 +202,28 @@ def _issue_with_keys(
     issue_change(state, partial(build_change, new_nodes=msgpack.encode(nodes) if nodes else b""))
 
 
+def _issue_enrollment_batches(
+    state: OperatorState, fleet: FleetIndex, specs: Sequence[DeviceSpec]
+) -> None:
+    """In one of several regions, divide `specs` into batches of one page.
+
+    A request that crosses a border is stored and forwarded whole at each hop, within one timeout.
+    """
+    hosts = (fleet.hosts[spec.index] for spec in specs)
+    new_records = [record for record in hosts if record.entry.name not in fleet.nodes]
+    build_change = partial(build_enrollment_batch, specs=specs, get_contact=fleet.get_contact)
+    if not fleet.region_name or len(specs) == 1:
+        _issue_with_keys(state, new_records, build_change)
+        return
+    with suppress(OversizedChangeError):
+        _issue_with_keys(state, new_records, build_change)
+        if len(state.registry.changes[-1]) <= CHANGE_PAGE_BYTES:
+            return
+        state.registry.changes.pop()
+    for part in specs[: len(specs) // 2], specs[len(specs) // 2 :]:
+        _issue_enrollment_batches(state, fleet, part)
+
+
 def _build_bodies(fleet: FleetIndex, specs: Sequence[DeviceSpec]) -> Iterator[EnrollmentBody]:
     for spec in specs:
         new_node = msgpack.encode(describe_new_node(fleet.hosts[spec.index]))
@@ -221,9 +245,10 @@ def _provision_nodes(
     state: OperatorState, records: Sequence[NodeRecord], issue_with_keys: Callable[[], None]
 ) -> None:
     """Issue a change, and write the directories of its nodes, which join with a blank disk."""
+    change_count = len(state.registry.changes)
 
     def replace_draft() -> None:
-        state.registry.changes.pop()
+        del state.registry.changes[change_count:]
         issue_with_keys()
 
     if not records:

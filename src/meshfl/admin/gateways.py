@@ -5,7 +5,6 @@ import threading
 import time
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -14,16 +13,18 @@ from http import HTTPStatus
 from itertools import accumulate
 from pathlib import Path
 
-from msgspec import json
+from msgspec import MsgspecError, json
 from pyroaring import BitMap
 
+from meshfl.admin.node_selection import select_nodes
 from meshfl.admin.registry import OperatorState, OutdatedAuthorityError, read_authorities
 from meshfl.client.enrollments import MAX_QUERY_BYTES, EnrollmentSearch, poll_search
 from meshfl.client.node import CHANGES_PATH, NodeClient, NodeError
 from meshfl.client.routes import RouteFinder
-from meshfl.client.schema import CHANGE_PAGE_BYTES, ChangePage
+from meshfl.client.schema import CHANGE_PAGE_BYTES, ChangePage, ChangeReceipt
 from meshfl.node import config as files
 from meshfl.node.authorities import AuthorityHistory
+from meshfl.node.changes import list_chain_hashes
 from meshfl.node.credentials import hash_certificate
 from meshfl.protocol.index_gaps import encode_set
 
@@ -36,11 +37,12 @@ POLL_SECONDS = 0.1
 MIN_SEARCH_TIMEOUT_SECONDS = 5.0
 SEARCH_SECONDS_PER_HOP = 1.0
 _FINDER_LOCK = threading.Lock()
+_RECEIPT_DECODER = json.Decoder(ChangeReceipt)
 
 
 @dataclass(frozen=True)
 class Gateway:
-    """Methods raise NodeError."""
+    """Methods raise NodeError. Across a border, each request may reach another node."""
 
     client: NodeClient
     # The node's chain when it was reached.
@@ -64,18 +66,35 @@ class Gateway:
             changes += page
         return changes
 
-    def upload_changes(self, changes: Sequence[bytes], start: int) -> None:
-        offsets = [0, *accumulate(map(len, changes))]
+    def upload_changes(self, changes: Sequence[bytes], start: int) -> ChangeReceipt:
+        """Return the receipt of a node that has stored all `changes`."""
+        offsets, refusal = [0, *accumulate(map(len, changes))], None
         while True:
             stop = max(bisect_right(offsets, offsets[start] + CHANGE_PAGE_BYTES) - 1, start + 1)
             try:
-                self.client.send_request("POST", CHANGES_PATH, json.encode(changes[start:stop]))
+                receipt = self._post_changes(changes[start:stop])
             except NodeError as error:
                 # The node refuses another branch until the change of its higher term arrives.
                 if error.status != HTTPStatus.BAD_REQUEST or stop >= len(changes):
                     raise
+                refusal = refusal or error
             if (start := stop) >= len(changes):
-                return
+                break
+        if receipt.change_count < len(changes):
+            cause = f"it has stored only {receipt.change_count} of {len(changes)} changes"
+            raise refusal or NodeError(self.client.url, cause, HTTPStatus.CONFLICT)
+        return receipt
+
+    def reload_head(self) -> "Gateway":
+        return Gateway(self.client, self.client.get_changes(0, limit=0))
+
+    def _post_changes(self, changes: Sequence[bytes]) -> ChangeReceipt:
+        response = self.client.send_request("POST", CHANGES_PATH, json.encode(changes))
+        try:
+            return _RECEIPT_DECODER.decode(response)
+        except MsgspecError as error:
+            cause = f"invalid response to POST {CHANGES_PATH}: {error}"
+            raise NodeError(self.client.url, cause) from None
 
 
 def search_bodies(gateways: Sequence[Gateway], node_count: int, missing: BitMap) -> Iterator[bytes]:
@@ -113,15 +132,21 @@ class RevocationStatus(Enum):
     NOT_IN_ROSTER = auto()
 
 
-def wait_for_revocations(gateways: Sequence[Gateway]) -> RevocationStatus:
-    """Wait for an epoch without revoked voters that is newer than each gateway's `head`."""
+def wait_for_revocations(gateways: Sequence[Gateway], changes: Sequence[bytes]) -> RevocationStatus:
+    """Wait for an epoch that is newer than each gateway's `head`, and lacks the revoked voters.
+
+    Only one response that also has the chain hash of `changes` proves that.
+    """
+    chain_hash = list_chain_hashes(changes)[-1].hex()
     deadline = time.monotonic() + COMMIT_TIMEOUT_SECONDS
     previous_epoch = max((gateway.head.epoch for gateway in gateways), default=0)
     status = RevocationStatus.PENDING
     while gateways and time.monotonic() < deadline:
         for gateway in gateways:
             with suppress(NodeError):
-                page = gateway.client.get_changes(1, limit=0)
+                page = gateway.client.get_changes(len(changes), limit=0)
+                if page.parent_hash != chain_hash:
+                    continue
                 if page.revoked_voter_count == 0 and page.epoch > previous_epoch:
                     return RevocationStatus.COMMITTED
                 if page.revoked_voter_count == 0 and page.epoch == previous_epoch:
@@ -149,9 +174,10 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
     urls = urls or [entry.api_url for entry in state.entries]
     history = read_authorities(state.state_directory)[0].history
     authority_hash, *successor_hashes = map(hash_certificate, history.certificates)
-    region, foreign_urls = state.registry.region.name, {}
+    region, foreign_urls, credentials = state.registry.region.name, {}, _read_credentials(state)
 
-    def reach_node(client: NodeClient) -> Gateway | None:
+    def reach_node(url: str) -> Gateway | None:
+        client = NodeClient(url, *credentials)
         try:
             head = client.get_changes(0, limit=0)
         except NodeError:
@@ -164,14 +190,11 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
         return Gateway(client, head) if head.region == region else None
 
     urls = list(dict.fromkeys(urls))
-    with ThreadPoolExecutor(GATEWAY_COUNT) as executor:
-        for start in range(0, len(urls), GATEWAY_COUNT):
-            group = create_clients(state, urls[start : start + GATEWAY_COUNT])
-            if gateways := list(filter(None, executor.map(reach_node, group))):
-                return gateways
+    if gateways := select_nodes(urls, reach_node, lambda gateway: gateway.head.reaches_majority):
+        return gateways
     for own_region, url in foreign_urls.items():
         with _FINDER_LOCK:
-            finder = _get_route_finder(url, *_read_credentials(state), own_region, history)
+            finder = _get_route_finder(url, *credentials, own_region, history)
         if reached := finder.send_request(region, lambda client: client.get_changes(0, limit=0)):
             return [Gateway(*reached)]
     return []

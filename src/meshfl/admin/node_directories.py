@@ -25,7 +25,8 @@ from meshfl.storage.files import PRIVATE_DIRECTORY_MODE, create_file, sync_trees
 # A task takes about a second, which is also the time to start a worker process.
 NODES_PER_TASK = 500
 
-Task = list[tuple[NodeRecord, EncodedProvisioning]]
+# Each element ends with the directory to write.
+Task = list[tuple[NodeRecord, EncodedProvisioning, str]]
 
 
 def count_workers(node_count: int) -> int:
@@ -50,10 +51,22 @@ def write_node_directories(
     from joblib import Parallel, delayed
 
     records: list[NodeRecord] = []
+    directories: list[Path] = []
+
+    def encode_tasks() -> Iterator[bytes]:
+        remaining_nodes = iter(nodes)
+        while task := list(islice(remaining_nodes, NODES_PER_TASK)):
+            paths = [Path(record.entry.config).parent for record, _ in task]
+            if state.transaction:
+                paths = list(map(state.transaction.stage_directory, paths))
+            records.extend(record for record, _ in task)
+            directories.extend(paths)
+            yield msgpack.encode([(*node, str(p)) for node, p in zip(task, paths, strict=True)])
+
     authority = encode_private_key(state.authority.key), state.authority.history
     worker_count = count_workers(node_count) if may_start_workers else 1
     results = Parallel(worker_count, return_as="generator", batch_size=1)(
-        delayed(_run_task)(*authority, task) for task in _encode_tasks(iter(nodes), records)
+        delayed(_run_task)(*authority, task) for task in encode_tasks()
     )
     public_keys: list[bytes] = []
     for keys in results:
@@ -63,17 +76,13 @@ def write_node_directories(
         record.public_key = public_key
     sign_keys()
     if state.registry.changes:
-        _write_changes(records, msgpack.encode(state.registry.changes))
-        _write_enrollments(records, state.registry.enrollments.values())
-    sync_trees(map(_get_directory, records))
+        _write_changes(directories, msgpack.encode(state.registry.changes))
+        _write_enrollments(records, directories, state.registry.enrollments.values())
+    sync_trees(directories)
 
 
-def _get_directory(record: NodeRecord) -> Path:
-    return Path(record.entry.config).parent
-
-
-def _write_changes(records: list[NodeRecord], content: bytes) -> None:
-    paths = [_get_directory(record) / CHANGES_FILE for record in records]
+def _write_changes(directories: list[Path], content: bytes) -> None:
+    paths = [directory / CHANGES_FILE for directory in directories]
     source_path = paths[0]
     for path in paths:
         path.unlink(missing_ok=True)
@@ -84,30 +93,24 @@ def _write_changes(records: list[NodeRecord], content: bytes) -> None:
             create_file(source_path := path, content)
 
 
-def _write_enrollments(records: list[NodeRecord], signed_bodies: Iterable[bytes]) -> None:
+def _write_enrollments(
+    records: list[NodeRecord], directories: list[Path], signed_bodies: Iterable[bytes]
+) -> None:
     named: dict[int, list[bytes]] = {parse_node_number(r.entry.name): [] for r in records}
     for signed_body in signed_bodies:
         for number in named.keys() & open_body(signed_body, skip_verification).list_nodes():
             named[number].append(signed_body)
-    for record, bodies in zip(records, named.values(), strict=True):
+    for directory, bodies in zip(directories, named.values(), strict=True):
         if bodies:
-            create_file(_get_directory(record) / ENROLLMENTS_FILE, msgpack.encode(bodies))
-
-
-def _encode_tasks(
-    nodes: Iterator[tuple[NodeRecord, ProvisioningHeader]], records: list[NodeRecord]
-) -> Iterator[bytes]:
-    while task := list(islice(nodes, NODES_PER_TASK)):
-        records.extend(record for record, _ in task)
-        yield msgpack.encode(task)
+            create_file(directory / ENROLLMENTS_FILE, msgpack.encode(bodies))
 
 
 def _run_task(key_pem: bytes, history: AuthorityHistory, task: bytes) -> list[bytes]:
     [authority] = decode_authorities(key_pem, history)
     nodes = msgpack.decode(task, type=Task)
     epoch = nodes[0][1].build_first_epoch()
-    for record, provisioning in nodes:
-        directory = _get_directory(record)
+    for record, provisioning, path in nodes:
+        directory = Path(path)
         write_node_directory(authority, directory, record, provisioning)
         if provisioning.initial_device_count is None:
             continue
@@ -115,4 +118,4 @@ def _run_task(key_pem: bytes, history: AuthorityHistory, task: bytes) -> list[by
         content = encode_first_state(identity, range(*record.initial_devices), epoch)
         (directory / DATA_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)
         create_file(directory / DATA_DIRECTORY / STATE_FILE, content)
-    return [record.public_key for record, _ in nodes]
+    return [record.public_key for record, _, _ in nodes]

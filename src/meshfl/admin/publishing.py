@@ -3,17 +3,15 @@
 A command first adopts the changes that other copies have issued, and only then signs its own.
 """
 
-import shutil
+import shlex
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from http import HTTPStatus
 from pathlib import Path
 from typing import Literal
 
-from meshfl.admin.gateways import GATEWAY_COUNT, Gateway, find_gateways, search_bodies
+from meshfl.admin.delivery import Delivery, Outcome, deliver_changes
+from meshfl.admin.gateways import Gateway, find_gateways, search_bodies
 from meshfl.admin.generations import (
     GENERATIONS_FILE,
     adopt_generation,
@@ -22,18 +20,28 @@ from meshfl.admin.generations import (
     read_generations,
     write_fleet_id,
 )
-from meshfl.admin.registry import Generation, OperatorState, open_operator_state
+from meshfl.admin.registry import (
+    Generation,
+    OperatorState,
+    OperatorTransaction,
+    open_operator_state,
+)
 from meshfl.admin.replay import add_current_revocations, adopt_changes, discard_changes
-from meshfl.admin.resolution import issue_resolution, restore_routes
+from meshfl.admin.resolution import (
+    issue_resolution,
+    repeat_skipped_directives,
+    restore_routes,
+    revoke_discarded_voters,
+)
 from meshfl.admin.revocation import repeat_branch_revocations, revoke_missing_devices
 from meshfl.admin.settings import write_changed_settings
-from meshfl.client.enrollments import post_bodies
+from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeError
+from meshfl.client.schema import FleetInfo
 from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.node.branch_revocations import decode_branch_revocation, list_branch_revocations
 from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
-from meshfl.node.enrollment_store import HOLDER_COUNT
-from meshfl.node.enrollments import open_body, sign_body
+from meshfl.node.enrollments import open_body
 
 KeptSide = Literal["local", "fleet"]
 
@@ -51,57 +59,104 @@ class ChangeConflictError(MeshflError):
 class FleetChange:
     state: OperatorState
     gateways: list[Gateway]
-    # The nodes that have stored the change, after `finish_change`.
-    published_urls: list[str] = field(default_factory=list)
-    # The content of the registry's file, and the node.toml of each node, before the change.
-    saved_registry: bytes = b""
-    config_paths: set[str] = field(default_factory=set)
+    # The operator has named the gateways, and so expects the fleet to run.
+    has_urls: bool = False
+    # Whether it is a failure if only nodes without contact to a majority get the changes. By
+    # default that holds across a border, where the mesh and not the operator chooses the node.
+    needs_majority: bool | None = None
+    # Set by `finish_change`.
+    delivery: Delivery = field(default_factory=Delivery)
     # The nodes that were revoked because their enrollments could not be found.
     missing_nodes: list[str] = field(default_factory=list)
+
+    @property
+    def published_urls(self) -> list[str]:
+        return self.delivery.urls
 
     @property
     def route_length(self) -> int:
         """The number of borders between the operator and the region's gateways."""
         return max((len(gateway.client.route) for gateway in self.gateways), default=0)
 
+    @property
+    def is_published(self) -> bool:
+        """Whether all gateways had all changes when they were reached."""
+        registry = self.state.registry
+        counts = (gateway.head.change_count for gateway in self.gateways)
+        has_changes = all(count >= len(registry.changes) for count in counts)
+        return has_changes and not registry.unpublished_enrollments
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether the region may run without the changes, although the operator expects them there.
+
+        Changes need no quorum, so a gateway that the operator has chosen may lack one. A region
+        without devices needs no further change.
+        """
+        if not self.state.entries:
+            return False
+        match self.delivery.outcome:
+            case Outcome.ISOLATED:
+                return bool(self.needs_majority)
+            case Outcome.UNREACHED:
+                return self.has_urls
+        return self.delivery.outcome is Outcome.UNCONFIRMED
+
+    def describe_problem(self) -> str:
+        """Return "" if the changes are spreading."""
+        match self.delivery:
+            case Delivery(conflict_sequence=int(sequence), error=NodeError(url=url)):
+                return str(ChangeConflictError(f"{url} has another change {sequence}"))
+            case Delivery(Outcome.SPREADING):
+                return ""
+            case Delivery(Outcome.ISOLATED):
+                problem = (
+                    "the change is stored only on nodes that it stops, or that have no contact "
+                    "with a majority of the voters, so the other nodes may lack it"
+                )
+            case Delivery(Outcome.UNCONFIRMED, error=error):
+                problem = (
+                    "the change is signed and may take effect, but no node confirmed that it is "
+                    f"stored ({error})"
+                )
+            case _:
+                problem = (
+                    "no running node was reached, so the change is signed, but the fleet does not "
+                    "know it yet"
+                )
+        state = shlex.quote(str(self.state.state_directory))
+        return f"{problem}; run: meshfl device publish --state {state} [--url URL]"
+
 
 def begin_change(state: OperatorState, urls: Sequence[str] = ()) -> FleetChange:
     """Catch up. The caller then issues and saves changes."""
-    saved_registry = state.registry_path.read_bytes()
     gateways = _select_generation(state, find_gateways(state, urls))
     catch_up_registry(state, gateways)
-    return FleetChange(state, gateways, [], saved_registry, {e.config for e in state.entries})
+    return FleetChange(state, gateways, bool(urls))
 
 
 def finish_change(change: FleetChange, urls: Sequence[str] = ()) -> None:
-    """Publish the changes, or else undo them. If a route across borders fails, search another."""
-    try:
-        change.published_urls = _send_changes(change.state, change.gateways)
-    except ChangeConflictError:
-        undo_change(change)
-        raise MeshflError(
-            "another copy of the state directory has just issued a change, so this one was "
-            "undone; repeat the command"
-        ) from None
-    if change.route_length and not change.published_urls:
-        gateways = _select_generation(change.state, find_gateways(change.state, urls))
-        # The first gateway may have stored the changes, so a conflict must not undo them.
-        change.published_urls = _send_changes(change.state, gateways)
-        change.gateways = gateways or change.gateways
+    """Send the changes. If a route across borders fails, search another.
 
-
-def undo_change(change: FleetChange) -> None:
-    """Undo what the caller of `begin_change` has saved."""
-    state = change.state
-    if state.registry_path.read_bytes() != change.saved_registry:
-        state.restore_registry(change.saved_registry)
-        for path in {entry.config for entry in state.entries} - change.config_paths:
-            shutil.rmtree(Path(path).parent)
+    That is repeated for as long as the region's chain grows, so a long upload resumes.
+    """
+    state, stored_count = change.state, -1
+    if change.needs_majority is None:
+        change.needs_majority = change.route_length > 0
+    deliver = partial(deliver_changes, state, needs_majority=change.needs_majority)
+    change.delivery = deliver(change.gateways)
+    while change.route_length and state.entries and change.delivery.is_interrupted:
+        gateways = _select_generation(state, find_gateways(state, urls))
+        if not gateways or gateways[0].head.change_count <= stored_count:
+            return
+        stored_count = gateways[0].head.change_count
+        if (delivery := deliver(gateways)).urls:
+            change.gateways, change.delivery = gateways, delivery
 
 
 def publish_changes(state: OperatorState, urls: Sequence[str] = ()) -> list[str]:
     """Send the changes to some running nodes. Return the URLs of those that stored them all."""
-    return _send_changes(state, find_gateways(state, urls))
+    return deliver_changes(state, find_gateways(state, urls)).urls
 
 
 def synchronize_changes(
@@ -117,31 +172,41 @@ def synchronize_changes(
         gateways = _select_generation(state, find_gateways(state, urls), may_adopt=True)
         if kept_side and not gateways:
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
+        state.transaction = transaction = OperatorTransaction(state_directory)
         former_changes = list(state.registry.changes)
         discarded_directories = _discard_conflict(state, gateways) if kept_side == "fleet" else []
         adopted_count = catch_up_registry(
             state, gateways, ignores_conflicts=bool(kept_side), allows_missing=revokes_missing
         )
-        branches = _list_other_branches(state, gateways, former_changes) if kept_side else []
+        chains = [former_changes, *_list_fleet_branches(state, gateways)] if kept_side else []
         if kept_side:
             _mark_unpublished_bodies(state, gateways)
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
             issue_resolution(state, max(terms) + 1)
+            repeat_skipped_directives(state, _get_newest_fleet(gateways), chains)
             for directory in filter(Path.exists, discarded_directories):
-                directory.rename(directory.with_name(f"discarded-{max(terms)}-{directory.name}"))
+                name = f"discarded-{max(terms)}-{directory.name}"
+                transaction.stage_rename(directory, directory.with_name(name))
         if adopted_count and not region_name:
-            fleets = (gateway.client.get_fleet() for gateway in gateways)
-            newest = max(fleets, key=lambda fleet: fleet.epoch)
-            write_changed_settings(state_directory, newest.changed_settings)
+            write_changed_settings(state_directory, _get_newest_fleet(gateways).changed_settings)
         missing_nodes = [entry.name for entry in revoke_missing_devices(state)]
         if adopted_count or kept_side or missing_nodes:
             state.save_registry()
+        index_limit = max((gateway.head.voter_index_limit for gateway in gateways), default=0)
+        revoke_discarded_voters(state, index_limit)
         repeat_branch_revocations(state)
-        for branch in branches:
+        kept = set(state.registry.changes)
+        for branch in dict.fromkeys(tuple(c for c in chain if c not in kept) for chain in chains):
             restore_routes(state, branch)
-        return FleetChange(
-            state, gateways, _send_changes(state, gateways), missing_nodes=missing_nodes
-        ), adopted_count
+        transaction.commit()
+        state.transaction = None
+        change = FleetChange(state, gateways, bool(urls), missing_nodes=missing_nodes)
+        finish_change(change, urls)
+        return change, adopted_count
+
+
+def _get_newest_fleet(gateways: Sequence[Gateway]) -> FleetInfo:
+    return FleetClient([gateway.client for gateway in gateways]).get_fleet()
 
 
 def catch_up_registry(
@@ -219,14 +284,14 @@ def _mark_unpublished_bodies(state: OperatorState, gateways: Sequence[Gateway]) 
     )
 
 
-def _list_other_branches(
-    state: OperatorState, gateways: Sequence[Gateway], former_changes: Sequence[bytes]
-) -> list[tuple[bytes, ...]]:
-    """Return the changes that the registry lacks, of `former_changes` and of each gateway."""
-    kept, chain_hashes = set(state.registry.changes), list_chain_hashes(state.registry.changes)
-    downloads = (g.download_changes(g.count_common_changes(chain_hashes)) for g in gateways)
-    discarded = tuple(change for change in former_changes if change not in kept)
-    return list(dict.fromkeys((discarded, *map(tuple, downloads))))
+def _list_fleet_branches(state: OperatorState, gateways: Sequence[Gateway]) -> list[list[bytes]]:
+    """Return the whole chain of each gateway that has changes which the registry lacks."""
+    changes, chains = state.registry.changes, []
+    for gateway in gateways:
+        common_count = gateway.count_common_changes(list_chain_hashes(changes))
+        if branch := gateway.download_changes(common_count):
+            chains.append([*changes[:common_count], *branch])
+    return chains
 
 
 def _select_generation(
@@ -274,46 +339,3 @@ def _select_generation(
         write_fleet_id(state, read_configs(state), fleet_id)
     state.registry.update_settings({"fleet_id": fleet_id})
     return gateways
-
-
-def _send_changes(state: OperatorState, gateways: Sequence[Gateway]) -> list[str]:
-    """One node accepts the changes before any other gets them, so it orders concurrent commands.
-
-    Raise ChangeConflictError if that node refuses them and no other can have received them.
-    """
-    changes, chain_hashes = state.registry.changes, list_chain_hashes(state.registry.changes)
-
-    def upload_changes(gateway: Gateway) -> NodeError | None:
-        try:
-            gateway.upload_changes(changes, gateway.count_common_changes(chain_hashes))
-        except NodeError as error:
-            return error
-        return None
-
-    errors = list(map(upload_changes, gateways[:1]))
-    if errors and errors[0] and errors[0].status == HTTPStatus.BAD_REQUEST:
-        raise ChangeConflictError(f"{gateways[0].client.url} refused the changes")
-    with ThreadPoolExecutor(GATEWAY_COUNT) as executor:
-        errors += executor.map(upload_changes, gateways[1:])
-    informed = [gateway for gateway, error in zip(gateways, errors, strict=True) if error is None]
-    return [gateway.client.url for gateway in informed] if _send_bodies(state, informed) else []
-
-
-def _send_bodies(state: OperatorState, gateways: Sequence[Gateway]) -> bool:
-    """Post the unpublished bodies to a few gateways. Return whether any has stored them all."""
-    registry, stored_count = state.registry, 0
-    indexes = sorted(registry.enrollments.keys() & registry.unpublished_enrollments)
-    if not indexes:
-        return True
-    # A node's API accepts only the newest authority.
-    bodies = [open_body(registry.enrollments[index], skip_verification) for index in indexes]
-    signed = [sign_body(b, b.sequence, b.chain_hash, state.authority.sign_payload) for b in bodies]
-    for gateway in gateways:
-        if stored_count < HOLDER_COUNT:
-            with suppress(NodeError):
-                post_bodies(gateway.client, signed)
-                stored_count += 1
-    if stored_count:
-        registry.unpublished_enrollments = []
-        state.save_registry()
-    return stored_count > 0

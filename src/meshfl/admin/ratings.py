@@ -4,23 +4,32 @@ A signed change reaches every node, so none holds a rating.
 """
 
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import json
 
 from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.registry import NodeRecord, OperatorState
-from meshfl.errors import FieldError
-from meshfl.node.config import RATINGS_FILE
-from meshfl.storage.files import write_files
+from meshfl.errors import FieldError, InputError
+from meshfl.node.config import RATINGS_FILE, decode_file
+from meshfl.node.ratings import decode_ratings
 
 # By device identifier. None removes a rating.
 Ratings = Mapping[str, float | None]
 
 
+def reload_ratings(record: NodeRecord) -> None:
+    """Follow the node's valid file. A restored registry may be older, and no change has ratings."""
+    with suppress(InputError):
+        record.ratings_kw = decode_file(get_ratings_path(record), decode_ratings)
+
+
 def assign_ratings(ratings_kw: Ratings, hosts: Mapping[str, NodeRecord]) -> list[NodeRecord]:
     """Edit the records in `hosts`, which is keyed like `ratings_kw`. Return the changed ones."""
     changed = {}
+    for record in {record.entry.name: record for record in hosts.values()}.values():
+        reload_ratings(record)
     for device_id, rating_kw in ratings_kw.items():
         record = hosts[device_id]
         if record.ratings_kw.get(device_id) == rating_kw:
@@ -37,8 +46,8 @@ def get_ratings_path(record: NodeRecord) -> Path:
     return Path(record.entry.config).with_name(RATINGS_FILE)
 
 
-def write_ratings(records: Iterable[NodeRecord]) -> None:
-    write_files((get_ratings_path(record), json.encode(record.ratings_kw)) for record in records)
+def write_ratings(state: OperatorState, records: Iterable[NodeRecord]) -> None:
+    state.save_files((get_ratings_path(r), json.encode(r.ratings_kw)) for r in records)
 
 
 def rate_devices(state: OperatorState, ratings_kw: Ratings) -> list[Path]:
@@ -52,6 +61,6 @@ def rate_devices(state: OperatorState, ratings_kw: Ratings) -> list[Path]:
             raise FieldError(f"the rows of {device_id!r} differ in rating_kw", "device_id", name)
         hosts[device_id] = fleet.hosts[index]
     records = assign_ratings(resolved, hosts)
-    write_ratings(records)
+    write_ratings(state, records)
     state.save_registry()
     return list(map(get_ratings_path, records))

@@ -15,16 +15,18 @@ from msgspec import msgpack
 from meshfl.admin import enrollment, link_changes, revocation
 from meshfl.admin.borders import (
     BorderEnd,
-    announce_replacement,
-    announce_revocations,
+    align_borders,
     change_border_links,
     check_region_routes,
     list_border_links,
+    list_linked_regions,
+    list_unaligned_regions,
 )
 from meshfl.admin.enrollment import NewDevice
 from meshfl.admin.enrollment_bodies import list_single_changes
 from meshfl.admin.fleet_index import FleetIndex
-from meshfl.admin.mesh_graph import build_mesh_graph
+from meshfl.admin.mesh_graph import build_mesh_graph, iterate_specs
+from meshfl.admin.ratings import reload_ratings
 from meshfl.admin.regional_changes import RegionalChanges
 from meshfl.admin.registry import OperatorState, Registry
 from meshfl.client.regions import describe_regions
@@ -103,7 +105,9 @@ def replace_device(
         state, device_id, whole_node=whole_node, address=address, api_port=api_port
     )
     if entry is not None:
-        announce_replacement(changes, state, FleetIndex(state.registry).find_node(entry.name))
+        record = FleetIndex(state.registry).find_node(entry.name)
+        indexes = {*range(*record.initial_devices), *record.enrolled_devices}
+        align_borders(changes, list_linked_regions(state.registry, indexes))
     return entry
 
 
@@ -117,11 +121,31 @@ def revoke_devices(
         revoked[name] = set(map(FleetIndex(state.registry).find_device, groups[name]))
         entries = revocation.revoke_devices(state, groups[name], force=force)
         results[name] = len(revoked[name]), entries
-    for name, state in states.items():
-        adjacent_regions = announce_revocations(changes, state, revoked[name])
-        if not force:
+    linked = {name: list_linked_regions(states[name].registry, revoked[name]) for name in states}
+    align_borders(changes, sorted(set().union(*linked.values())))
+    if not force:
+        for name, adjacent_regions in linked.items():
             check_region_routes(changes, name, adjacent_regions)
     return results
+
+
+def repeat_revocation(changes: RegionalChanges, device_ids: Sequence[str]) -> list[str]:
+    """If all `device_ids` are revoked, require their delivery, and return their regions."""
+    groups = changes.group_devices(device_ids)
+    if any(
+        not set(groups[name]).isdisjoint(state.registry.device_ids)
+        for name, state in changes.open_regions(groups).items()
+    ) or not (device_ids and set(device_ids) <= find_reusable_identifiers(changes)):
+        return []
+    fleets = {name: FleetIndex(changes.get_registry(name)) for name in changes.region_names}
+    if any(key in fleet.devices for fleet in fleets.values() for key in device_ids):
+        return []
+    names = [name for name, fleet in fleets.items() if any(map(fleet.is_revoked, device_ids))]
+    changes.required_names.update(changes.open_regions(names))
+    align_borders(changes, list_unaligned_regions(changes))
+    # These include the adjacent regions that have missed their part.
+    changes.required_names.update(n for n, c in changes.changes.items() if not c.is_published)
+    return names
 
 
 def change_link(
@@ -138,7 +162,7 @@ def change_link(
     for own, other in ((0, 1), (1, 0)) if is_added else ():
         if island := _find_small_island(states[own], device_ids[own]):
             _check_unserved(states[own].registry, island.keys(), device_ids[own])
-            entries = _move_island(states[own], island, states[other], device_ids[other])
+            entries = _move_island(changes, states[own], island, states[other], device_ids[other])
             return LinkOutcome(((first, second)[other].region,) * 2, entries)
     change_border_links(changes, [(first, second)], is_added=is_added)
     if not (is_added or force):
@@ -158,6 +182,9 @@ def _resolve_region(changes: RegionalChanges, name: str | None) -> str | None:
         names = format_names(list(map(repr, changes.region_names)))
         message = f"the fleet has no region {name!r}, only {names}; {_NEW_REGION_ADVICE}"
         raise FieldError(message, "region", name)
+    if resolved not in changes.active_names:
+        message = f"all devices of the region {name!r} are revoked; {_NEW_REGION_ADVICE}"
+        raise FieldError(message, "region", name)
     return resolved
 
 
@@ -169,7 +196,7 @@ def _choose_regions(changes: RegionalChanges, devices: Sequence[NewDevice]) -> M
     new_ids = {device.device_id for device in devices}
     # Another copy of the state directory may have enrolled one of `new_ids` in any region.
     changes.catch_up_regions()
-    regions, node_regions = dict(changes.device_regions), map_node_regions(changes.state_directory)
+    regions, node_regions = changes.map_device_regions(), map_node_regions(changes.state_directory)
     spellings = map_spellings(regions)
     for device_id in sorted(new_ids):
         if present_id := spellings.get(device_id):
@@ -194,13 +221,13 @@ def _choose_regions(changes: RegionalChanges, devices: Sequence[NewDevice]) -> M
         if (device_id := pending.popleft()) not in regions and counts:
             regions[device_id] = counts.most_common(1)[0][0]
             pending.extend(new_ids.intersection(neighbors[device_id]))
-    return dict.fromkeys(new_ids, changes.region_names[0]) | regions
+    return dict.fromkeys(new_ids, changes.active_names[0]) | regions
 
 
 def _find_small_island(state: OperatorState, device_id: str) -> dict[int, list[int]]:
     """Return the neighbors of each index on the device's island, starting with the device.
 
-    The result is empty if the island is large enough to save a version, or has a border link.
+    The result is empty if the island is large enough to save a version.
     """
     index, graph = (
         FleetIndex(state.registry).find_device(device_id),
@@ -208,7 +235,7 @@ def _find_small_island(state: OperatorState, device_id: str) -> dict[int, list[i
     )
     labels = graph.label_components()
     members = np.flatnonzero(labels == labels[index]).tolist()
-    if len(members) >= HOLDER_COUNT or list_border_links(state.registry, members):
+    if len(members) >= HOLDER_COUNT:
         return {}
     links = graph.links[labels[graph.links[:, 0]] == labels[index]]
     return {i: links[links[:, 1] == i, 0].tolist() for i in dict.fromkeys([index, *members])}
@@ -232,30 +259,39 @@ def _check_unserved(registry: Registry, island: Set[int], device_id: str) -> Non
 
 
 def _move_island(
+    changes: RegionalChanges,
     source: OperatorState,
     island: dict[int, list[int]],
     target: OperatorState,
     anchor_id: str,
 ) -> dict[str, NodeEntry]:
-    """Revoke the island's devices, and enroll them beside `anchor_id`.
+    """Revoke the island's devices, and enroll them with all their links beside `anchor_id`.
 
     A device that has a node to itself keeps its address. Any other joins the anchor's node.
     """
     hosts, target_fleet = source.registry.map_device_hosts(), FleetIndex(target.registry)
     anchor_node = target_fleet.hosts[target_fleet.find_device(anchor_id)].entry.name
-    device_ids = {index: str(source.registry.device_ids[index]) for index in island}
+    specs = {spec.index: spec for _, spec in iterate_specs(source.registry) if spec.index in island}
+    neighbor_ids = {i: [specs[neighbor].device_id for neighbor in island[i]] for i in island}
+    neighbor_ids[next(iter(island))].append(anchor_id)
+    for link in list_border_links(source.registry, island):
+        foreign_ids = changes.open_region(link.region).registry.device_ids
+        neighbor_ids[link.device] += filter(None, foreign_ids[link.neighbor : link.neighbor + 1])
     devices: list[NewDevice] = []
-    for index, neighbors in island.items():
-        entry, device_id = hosts[index].entry, device_ids[index]
-        neighbor_ids = [device_ids[neighbor] for neighbor in neighbors] + [anchor_id] * (
-            not devices
-        )
+    for index in island:
+        spec, record = specs[index], hosts[index]
+        reload_ratings(record)
         device = NewDevice(
-            device_id, neighbor_ids, rating_kw=hosts[index].ratings_kw.get(device_id)
+            spec.device_id,
+            list(dict.fromkeys(neighbor_ids[index])),
+            rating_kw=record.ratings_kw.get(spec.device_id),
+            region=target.registry.region.name,
+            weather_zone=spec.weather_zone,
         )
-        if entry.device_count == 1:
-            devices.append(device._replace(address=entry.mesh_address))
+        if record.entry.device_count == 1:
+            devices.append(device._replace(address=record.entry.mesh_address))
         else:
             devices.append(device._replace(node_name=anchor_node))
-    revocation.revoke_devices(source, list(device_ids.values()), force=True)
-    return dict(zip(device_ids.values(), enrollment.enroll_devices(target, devices), strict=True))
+    device_ids = [device.device_id for device in devices]
+    revoke_devices(changes, device_ids, force=True)
+    return dict(zip(device_ids, enroll_devices(changes, devices), strict=True))

@@ -6,7 +6,7 @@ import time
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
@@ -24,6 +24,7 @@ from meshfl.admin.authority import (
     generate_key,
 )
 from meshfl.admin.tokens import generate_token
+from meshfl.admin.transaction import FileTransaction, complete_transaction
 from meshfl.client.inspection import DeviceNames
 from meshfl.client.status import format_names
 from meshfl.errors import InputError
@@ -50,6 +51,7 @@ from meshfl.storage.files import (
     lock_directory,
     sync_directory,
     write_file,
+    write_files,
 )
 
 AUTHORITY_KEY_FILE = "ca.key"
@@ -144,9 +146,15 @@ class Registry(Struct, kw_only=True):
     certified_authority: int = 0
 
     def get_node(self, number: int) -> NodeRecord:
-        record = self.nodes[bisect_left(self.nodes, number, key=_get_node_number)]
-        assert _get_node_number(record) == number, f"the region has no node {number}"
+        record = self.find_node(number)
+        assert record is not None, f"the region has no node {number}"
         return record
+
+    def find_node(self, number: int) -> NodeRecord | None:
+        index = bisect_left(self.nodes, number, key=_get_node_number)
+        return next(
+            (r for r in self.nodes[index : index + 1] if _get_node_number(r) == number), None
+        )
 
     def compute_next_node_number(self) -> int:
         """Each region has its own block of new numbers, which keeps the nodes' names unique."""
@@ -232,6 +240,8 @@ class OperatorState:
     state_directory: Path
     authority: Authority
     registry: Registry
+    # If set, this state's files are written with its next `commit`.
+    transaction: "OperatorTransaction | None" = None
 
     @property
     def entries(self) -> list[NodeEntry]:
@@ -242,41 +252,76 @@ class OperatorState:
         return get_registry_path(self.state_directory, self.registry.region.name)
 
     def list_foreign_entries(self) -> list[NodeEntry]:
-        """Return the nodes of the other regions."""
+        """Return the nodes of the other regions, as the transaction would leave them."""
         directory, region = self.state_directory, self.registry.region
-        if region.name and files.is_provisioned(directory):
-            return [e for e in files.read_node_list(directory) if e.region != region.name]
-        registries = (read_registry(directory, n) for n in region.names if n != region.name)
-        return [r.entry for registry in registries for r in registry.nodes if r.entry.device_count]
+        pending = self.transaction.states if self.transaction else {}
+        entries = [e for n, state in pending.items() if n != region.name for e in state.entries]
+        saved_names = set(region.names) - {region.name, *pending}
+        if saved_names and files.is_provisioned(directory):
+            return entries + [e for e in files.read_node_list(directory) if e.region in saved_names]
+        records = (r for name in saved_names for r in read_registry(directory, name).nodes)
+        return entries + [record.entry for record in records if record.entry.device_count]
 
     def save_registry(self) -> None:
-        self._write_registry(msgpack.encode(self.registry), self.entries)
-
-    def restore_registry(self, content: bytes) -> None:
-        """Write an earlier `content` of `registry_path` back. `registry` stays as it is."""
-        entries = (record.entry for record in msgpack.decode(content, type=Registry).nodes)
-        self._write_registry(content, [entry for entry in entries if entry.device_count])
-
-    def _write_registry(self, content: bytes, entries: list[NodeEntry]) -> None:
-        write_file(self.registry_path, content, PRIVATE_FILE_MODE)
+        if self.transaction:
+            self.transaction.states[self.registry.region.name] = self
+            return
+        write_file(self.registry_path, msgpack.encode(self.registry), PRIVATE_FILE_MODE)
         sync_directory(self.registry_path.parent)
         with _NODE_LIST_LOCK:
-            if self.registry.region.name:
-                if self._is_listed(entries):
-                    # A dashboard reloads the registry and the CA when this file changes.
-                    os.utime(self.state_directory / files.NODE_LIST_FILE)
-                    return
-                entries = [*entries, *self.list_foreign_entries()]
-                entries.sort(key=lambda entry: files.parse_node_number(entry.name))
-            files.write_node_list(self.state_directory, entries)
-            sync_directory(self.state_directory)
+            if self.is_listed():
+                _touch_node_list(self.state_directory)
+            else:
+                files.write_node_list(self.state_directory, self.list_fleet_entries())
+                sync_directory(self.state_directory)
 
-    def _is_listed(self, entries: list[NodeEntry]) -> bool:
-        """Return whether nodes.json has exactly `entries` for this region."""
+    def save_files(self, contents: Iterable[tuple[Path, bytes]]) -> None:
+        if self.transaction is None:
+            write_files(contents)
+            return
+        for path, content in contents:
+            self.transaction.stage_file(path, content)
+
+    def list_fleet_entries(self) -> list[NodeEntry]:
+        """Return the content of nodes.json."""
+        if not self.registry.region.name:
+            return self.entries
+        entries = [*self.entries, *self.list_foreign_entries()]
+        return sorted(entries, key=lambda entry: files.parse_node_number(entry.name))
+
+    def is_listed(self) -> bool:
+        """Return whether nodes.json has exactly the entries of this region, one of several."""
         with suppress(InputError):
-            groups = decode_file(self.state_directory / files.NODE_LIST_FILE, _group_node_list)
-            return groups.get(self.registry.region.name) == entries
+            if name := self.registry.region.name:
+                groups = decode_file(self.state_directory / files.NODE_LIST_FILE, _group_node_list)
+                return groups.get(name, []) == self.entries
         return False
+
+
+class OperatorTransaction(FileTransaction):
+    """Also saves the registries of its states, and nodes.json."""
+
+    def __init__(self, state_directory: Path) -> None:
+        super().__init__(state_directory)
+        # By region, those whose `save_registry` was called since the last commit.
+        self.states: dict[str, OperatorState] = {}
+
+    def commit(self) -> None:
+        states = list(self.states.values())
+        for state in states:
+            self.stage_file(state.registry_path, msgpack.encode(state.registry), PRIVATE_FILE_MODE)
+        if not (is_listed := all(state.is_listed() for state in states)):
+            content = files.encode_node_list(states[0].list_fleet_entries())
+            self.stage_file(states[0].state_directory / files.NODE_LIST_FILE, content)
+        super().commit()
+        self.states.clear()
+        if states and is_listed:
+            _touch_node_list(states[0].state_directory)
+
+
+def _touch_node_list(state_directory: Path) -> None:
+    """A dashboard reloads the registry and the CA when this file changes."""
+    os.utime(state_directory / files.NODE_LIST_FILE)
 
 
 @lru_cache(maxsize=1)
@@ -340,6 +385,14 @@ def list_region_names(state_directory: Path) -> list[str]:
     return decode_file(path, json.Decoder(list[str]).decode) if path.exists() else [""]
 
 
+def list_active_regions(state_directory: Path) -> list[str]:
+    """Return the regions that have a device left, or all if none has."""
+    names = list_region_names(state_directory)
+    if len(names) == 1:
+        return names
+    return [n for n in names if any(read_device_names(state_directory, n).device_ids)] or names
+
+
 def select_regions(state_directory: Path, region_name: str | None) -> list[str]:
     """Return the region of --region, or else all."""
     names = list_region_names(state_directory)
@@ -390,10 +443,13 @@ def open_operator_state(state_directory: Path, region_name: str = "") -> Iterato
         yield load_operator_state(state_directory, region_name)
 
 
-def lock_operator_directory(state_directory: Path) -> AbstractContextManager[None]:
+@contextmanager
+def lock_operator_directory(state_directory: Path) -> Iterator[None]:
     # For a directory without the operator's keys, this raises the error that names them.
     read_authorities(state_directory.absolute())
-    return lock_directory(state_directory.absolute() / files.OPERATOR_DIRECTORY)
+    with lock_directory(state_directory.absolute() / files.OPERATOR_DIRECTORY):
+        complete_transaction(state_directory)
+        yield
 
 
 def read_authorities(state_directory: Path) -> list[Authority]:

@@ -75,19 +75,23 @@ def adopt_changes(
         raise MissingEnrollmentError(names)
     for change, signed_change in zip(changes, signed_changes, strict=True):
         registry.changes.append(signed_change)
-        if isinstance(change, AuthorityChange):
-            registry.add_branch_revocations(
-                map(decode_branch_revocation, change.branch_revocations)
-            )
-        encoded = getattr(change, "new_nodes", b"")
-        new_nodes = msgpack.decode(encoded, type=dict[int, NewNode]) if encoded else {}
-        bodies = list(list_bodies(registry, change)) if isinstance(change, EnrollmentRange) else []
-        new_nodes |= {body.node: msgpack.decode(body.new_node, type=NewNode) for body in bodies}
-        for single_change in split_with_bodies(registry, change):
-            _apply_change(state, single_change, new_nodes, hosts)
-        for body in bodies:
-            hosts[body.spec.index].certified_index = body.spec.index
-        registry.last_serial = max(registry.last_serial, getattr(change, "minimum_serial", 0))
+        apply_change(state, change, hosts)
+
+
+def apply_change(state: OperatorState, change: Change, hosts: dict[int, NodeRecord]) -> None:
+    """Make the registry and `hosts`, from `map_device_hosts`, follow its newest change."""
+    registry = state.registry
+    if isinstance(change, AuthorityChange):
+        registry.add_branch_revocations(map(decode_branch_revocation, change.branch_revocations))
+    encoded = getattr(change, "new_nodes", b"")
+    new_nodes = msgpack.decode(encoded, type=dict[int, NewNode]) if encoded else {}
+    bodies = list(list_bodies(registry, change)) if isinstance(change, EnrollmentRange) else []
+    new_nodes |= {body.node: msgpack.decode(body.new_node, type=NewNode) for body in bodies}
+    for single_change in split_with_bodies(registry, change):
+        _apply_single_change(state, single_change, new_nodes, hosts)
+    for body in bodies:
+        hosts[body.spec.index].certified_index = body.spec.index
+    registry.last_serial = max(registry.last_serial, getattr(change, "minimum_serial", 0))
 
 
 def _open_changes(state: OperatorState, signed_changes: Sequence[bytes]) -> list[Change]:
@@ -160,7 +164,7 @@ def _restore_predecessor(state: OperatorState, record: NodeRecord, minimum_seria
         record.entry = entry.relocate(state.state_directory)
 
 
-def _apply_change(
+def _apply_single_change(
     state: OperatorState,
     change: SingleChange,
     new_nodes: dict[int, NewNode],

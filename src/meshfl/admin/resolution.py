@@ -1,21 +1,35 @@
 """The signed changes that end a conflict between two branches of changes."""
 
+from collections.abc import Sequence
+from functools import partial
+
 from msgspec import msgpack
 
 from meshfl.admin.change_signing import issue_change
 from meshfl.admin.link_changes import change_link
 from meshfl.admin.mesh_graph import build_mesh_graph
 from meshfl.admin.registry import OperatorState
+from meshfl.admin.replay import apply_change
+from meshfl.admin.revocation import revoke_missing_devices
+from meshfl.client.schema import FleetInfo
 from meshfl.node.changes import (
     DeviceRevocation,
     Enrollment,
     EnrollmentRange,
     LinkChange,
     PolicyChange,
+    list_chain_hashes,
     open_change,
     split_change,
 )
-from meshfl.protocol.policy import ResolveConflict
+from meshfl.protocol.policy import (
+    Activate,
+    Directive,
+    ResolveConflict,
+    Rollback,
+    SetFrozen,
+    SetSettings,
+)
 
 
 def issue_resolution(state: OperatorState, term: int) -> None:
@@ -31,6 +45,70 @@ def issue_resolution(state: OperatorState, term: int) -> None:
         incarnation=registry.allocate_serial(),
     )
     issue_change(state, lambda _: resolution, term)
+
+
+def repeat_skipped_directives(
+    state: OperatorState, fleet: FleetInfo, other_chains: Sequence[Sequence[bytes]]
+) -> None:
+    """Sign again, after the resolution, the kept directives that the epoch `fleet` has not applied.
+
+    Once an epoch has applied a directive of another branch, it follows only the new term.
+    """
+    registry, applied_hash = state.registry, bytes.fromhex(fleet.applied_change_hash)
+    kept_hashes = list_chain_hashes(registry.changes)
+    directives = {
+        sequence: linked.directive
+        for sequence, linked in registry.build_change_log().directives.items()
+        if isinstance(linked.directive, SetSettings | SetFrozen | Rollback | Activate)
+    }
+    chains = (kept_hashes, *map(list_chain_hashes, other_chains))
+    if applied := next((hashes for hashes in chains if applied_hash in hashes), None):
+        start = len(set(applied[1 : fleet.applied_change_count + 1]).intersection(kept_hashes))
+    else:
+        # No reached node has the applied branch, which forks at or before its last directive.
+        start = fleet.applied_change_count - 1
+        for sequence in (sequence for sequence in reversed(directives) if sequence < start):
+            if not _is_effect_missing(directives[sequence], fleet):
+                break
+            start = sequence
+    for directive in (directives[sequence] for sequence in directives if sequence >= start):
+        issue_change(state, partial(PolicyChange, directive=directive))
+
+
+def _is_effect_missing(directive: Directive, fleet: FleetInfo) -> bool:
+    match directive:
+        case SetSettings(values):
+            return not (fleet.refusal or dict(values).items() <= fleet.changed_settings.items())
+        case SetFrozen(is_frozen, cluster_id):
+            clusters = (c for c in fleet.clusters if cluster_id in (None, c.cluster_id))
+            return any(cluster.frozen != is_frozen for cluster in clusters)
+        case Rollback(cluster_id, version):
+            rollbacks = (c.rollback for c in fleet.clusters if c.cluster_id == cluster_id)
+            return any(rollback is None or rollback.version != version for rollback in rollbacks)
+        case Activate(level):
+            return level > fleet.protocol_level and level != fleet.pending_level
+    return False
+
+
+def revoke_discarded_voters(state: OperatorState, voter_index_limit: int) -> None:
+    """Remove the votes that epochs have given to the devices of a discarded branch.
+
+    Only a revocation removes a voter. So the indexes that the kept chain has not reached yet are
+    enrolled without bodies, and revoked. An index of both branches votes for the kept device.
+    """
+    registry = state.registry
+    first_index = len(registry.device_ids)
+    if not registry.get_term() or voter_index_limit <= first_index:
+        return
+    count, first_node = voter_index_limit - first_index, registry.compute_next_node_number()
+    first_serial = registry.allocate_serial()
+    issue_change(
+        state, lambda n: EnrollmentRange(n, count, first_index, first_node, first_serial, b"")
+    )
+    change = open_change(registry.changes[-1], state.authority.verify_signature)
+    apply_change(state, change, registry.map_device_hosts())
+    revoke_missing_devices(state)
+    state.save_registry()
 
 
 def restore_routes(state: OperatorState, discarded_branch: tuple[bytes, ...]) -> None:

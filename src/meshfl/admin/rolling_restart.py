@@ -8,14 +8,15 @@ import numpy as np
 
 from meshfl.admin.discovery import connect_fleet
 from meshfl.admin.mesh_graph import build_mesh_graph
-from meshfl.admin.registry import read_registry
+from meshfl.admin.regional_changes import open_regional_changes
+from meshfl.admin.registry import Registry
 from meshfl.admin.restart_batches import Batch, BatchPlanner
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import NodeSummary
 from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError
-from meshfl.node.config import NodeEntry
+from meshfl.node.config import NodeEntry, read_node_list
 from meshfl.protocol.status import NO_QUORUM
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -32,7 +33,7 @@ class RollingRestart:
         region_name: str = "",
     ) -> None:
         """It restarts the nodes of one region."""
-        registry = read_registry(state_directory, region_name)
+        registry = _catch_up_registry(state_directory, region_name)
         clients = {client.name: client for client in connect_fleet(state_directory).nodes}
         if unknown_names := set(skipped_names) - clients.keys():
             raise InputError(f"--skip names unknown nodes: {', '.join(sorted(unknown_names))}")
@@ -96,6 +97,21 @@ class RollingRestart:
         if (fleet := client.get_status(summaries).fleet) is None:
             raise MeshflError("no node reports the fleet's clusters; see `meshfl status`")
         return {cluster.cluster_id: cluster.member_count for cluster in fleet.clusters}
+
+
+def _catch_up_registry(state_directory: Path, region_name: str) -> Registry:
+    """Return a registry that has exactly the region's nodes of nodes.json. Either may be older."""
+    with open_regional_changes(state_directory, publishes=False) as changes:
+        state = changes.open_region(region_name)
+        listed = {e.name for e in read_node_list(state_directory) if e.region == region_name}
+        if names := sorted(listed - {record.entry.name for record in state.registry.nodes}):
+            raise InputError(
+                f"nodes.json lists {format_names(names)}, which operator/ does not know; catch up "
+                "with `meshfl device publish`"
+            )
+        if listed != {entry.name for entry in state.entries}:
+            state.save_registry()
+    return state.registry
 
 
 def describe_batch(batch: Batch, entries: Sequence[NodeEntry], pending_count: int) -> str:

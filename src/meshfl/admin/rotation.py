@@ -27,7 +27,7 @@ from meshfl.admin.regional_changes import RegionalChanges, open_regional_changes
 from meshfl.admin.registry import (
     AUTHORITY_KEY_FILE,
     OperatorState,
-    list_region_names,
+    list_active_regions,
     lock_operator_directory,
     read_authorities,
     select_authority,
@@ -36,7 +36,7 @@ from meshfl.admin.renewal import renew_certificates
 from meshfl.admin.renewal_delivery import queue_certificates
 from meshfl.admin.revocation import list_nodes_with_revoked_keys
 from meshfl.admin.weather import query_gateways
-from meshfl.client.regions import describe_regions
+from meshfl.client.regions import RegionLoop, describe_regions
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.authorities import AuthorityHistory, Retirement
 from meshfl.node.authority_files import write_history
@@ -65,7 +65,7 @@ def reserve_successor(state_directory: Path, urls: Sequence[str], wait_seconds: 
     if not is_rotating(state_directory):
         return
     history = read_authorities(state_directory)[0].history
-    region = list_region_names(state_directory)[0] or None
+    region = list_active_regions(state_directory)[0] or None
     try:
         fleet = reserve_rotation(
             state_directory, history, urls=urls, wait_seconds=wait_seconds, region=region
@@ -85,7 +85,9 @@ def reserve_successor(state_directory: Path, urls: Sequence[str], wait_seconds: 
         )
 
 
-def introduce_successor(state_directory: Path, urls: Sequence[str]) -> list[FleetChange]:
+def introduce_successor(
+    state_directory: Path, urls: Sequence[str], *, force: bool = False
+) -> list[FleetChange]:
     """Run step 3, and queue the certificates. Return each region with its gateways."""
     with open_regional_changes(state_directory, urls) as changes:
         history = read_authorities(state_directory)[0].history
@@ -93,7 +95,7 @@ def introduce_successor(state_directory: Path, urls: Sequence[str]) -> list[Flee
             raise InputError("no rotation has been started; omit --resume")
         # An interruption may have left ca.crt behind.
         _write_history(state_directory, history)
-        for state in _open_reached_regions(changes):
+        for state in (states := _open_reached_regions(changes)):
             registry = state.registry
             if history.successors[-1] not in (
                 c.successor for c in registry.list_authority_changes()
@@ -102,15 +104,22 @@ def introduce_successor(state_directory: Path, urls: Sequence[str]) -> list[Flee
                 state.authority = select_authority(state_directory, registry)
                 _issue_authority_change(state, history)
                 state.save_registry()
-            if registry.certified_authority < history.newest_number:
+        for change in changes.changes.values() if force else ():
+            change.needs_majority = False
+        # A node may read its new certificate from the state directory at once.
+        changes.commit()
+        for state in states:
+            if state.registry.certified_authority < history.newest_number:
                 _queue_certificates(state)
-                registry.certified_authority = history.newest_number
+                state.registry.certified_authority = history.newest_number
                 state.save_registry()
     return _check_published(changes)
 
 
-def retire_predecessor(state_directory: Path, urls: Sequence[str], successor_number: int) -> None:
-    """Run steps 5 and 6."""
+def retire_predecessor(
+    state_directory: Path, urls: Sequence[str], successor_number: int, *, force: bool = False
+) -> None:
+    """Run steps 5 and 6. Without `force`, step 5 must reach a majority of each region."""
     with open_regional_changes(state_directory, urls) as changes:
         authority, states = read_authorities(state_directory)[0], _open_reached_regions(changes)
         if authority.history.newest_number != successor_number:
@@ -123,6 +132,8 @@ def retire_predecessor(state_directory: Path, urls: Sequence[str], successor_num
             if state.registry.list_authority_changes()[-1].retirement.count < retirement.count:
                 _issue_authority_change(state, history)
                 state.save_registry()
+        for change in changes.changes.values():
+            change.needs_majority = not force
     _check_published(changes)
     with lock_operator_directory(state_directory):
         _write_history(state_directory, history)
@@ -131,7 +142,8 @@ def retire_predecessor(state_directory: Path, urls: Sequence[str], successor_num
 
 def _open_reached_regions(changes: RegionalChanges) -> list[OperatorState]:
     """A region that missed a step would lose its border links, and a conflict would last."""
-    states = changes.open_regions(changes.region_names)
+    states = changes.open_regions(changes.active_names)
+    changes.required_names.update(states)
     if names := [name for name, change in changes.changes.items() if not change.gateways]:
         region = f" in the {describe_regions(names)}" if any(names) else ""
         raise MeshflError(
@@ -144,9 +156,14 @@ def _open_reached_regions(changes: RegionalChanges) -> list[OperatorState]:
 
 
 def _check_published(changes: RegionalChanges) -> list[FleetChange]:
-    if names := [name for name, change in changes.changes.items() if not change.published_urls]:
-        region = f" in the {describe_regions(names)}" if any(names) else ""
-        raise MeshflError(f"no node{region} has confirmed this step; repeat it with --resume")
+    def check_region(name: str) -> None:
+        if (change := changes.changes[name]).has_failed:
+            problem = change.describe_problem()
+            raise MeshflError(f"the rotation is incomplete, so repeat it with --resume: {problem}")
+
+    loop = RegionLoop(changes.changes)
+    loop.map_regions(check_region)
+    loop.check_errors(is_undone=True)
     return list(changes.changes.values())
 
 

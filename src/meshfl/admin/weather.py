@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec import json, msgpack
 
 from meshfl.admin.discovery import connect_fleet
-from meshfl.client.fleet import FleetClient
+from meshfl.admin.node_selection import select_nodes
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.weather import ISSUES_PATH, WEATHER_PAGE_BYTES, WeatherInfo, WeatherPage
 from meshfl.errors import InputError, MeshflError
@@ -47,12 +47,14 @@ class WeatherPublication:
     missing_zones: list[str]
     # The regions that have none of those gateways, and no border links that lead to one.
     unreached_regions: list[str]
+    # Those of `urls` that had no contact with a majority of their region's voters.
+    isolated_urls: list[str]
 
 
 def publish_weather(
     state_directory: Path | str, path: Path | str, *, urls: Sequence[str] = ()
 ) -> WeatherPublication:
-    """Run `meshfl fleet weather`. `urls` defaults to the first running node of each region.
+    """Run `meshfl fleet weather`. `urls` defaults to the first connected node of each region.
 
     Raise MeshflError unless a gateway has stored the issues.
     """
@@ -69,9 +71,11 @@ def publish_weather(
         issues = read_weather_file(path, _find_newest_forecast_times(list(infos.values())))
         registries = chain([state.registry], (read_registry(directory, n) for n in other_regions))
         device_zones, adjacent_regions, node_regions = set(), {}, dict[str, str]()
+        active_regions: list[str] = []
         for registry in registries:
             device_zones |= {spec.weather_zone for _, spec in iterate_specs(registry)}
             adjacent_regions[registry.region.name] = list_adjacent_regions(registry)
+            active_regions += [registry.region.name] * any(registry.device_ids)
             node_regions |= {node.entry.name: registry.region.name for node in registry.nodes}
         check_zones(path, issues.keys(), device_zones)
         _check_issue_times(path, issues)
@@ -101,8 +105,11 @@ def publish_weather(
         unused_zones=sorted(issues.keys() - device_zones),
         missing_zones=sorted(device_zones - issues.keys()),
         unreached_regions=find_separated_regions(
-            starts, adjacent_regions, adjacent_regions.__getitem__
+            starts, active_regions, adjacent_regions.__getitem__
         ),
+        isolated_urls=[
+            c.url for c, i in infos.items() if c.url in stored_urls and not i.reaches_majority
+        ],
     )
 
 
@@ -138,16 +145,20 @@ def query_gateways(
         groups[key].append(client)
     infos: dict[NodeClient, WeatherInfo] = {}
     errors: list[NodeError] = []
+    failures: dict[NodeClient, NodeError] = {}
+
+    def reach_node(client: NodeClient) -> tuple[NodeClient, WeatherInfo] | None:
+        try:
+            return client, client.get_weather()
+        except NodeError as error:
+            failures[client] = error
+        return None
+
     for group in groups.values():
-        for start in range(0, len(group), PARALLEL_REQUEST_COUNT):
-            candidates = group[start : start + PARALLEL_REQUEST_COUNT]
-            results = dict(FleetClient(candidates).query_nodes(NodeClient.get_weather))
-            reached = {c: r for c in candidates if isinstance(r := results[c], WeatherInfo)}
-            if reached:
-                infos.update([next(iter(reached.items()))])
-                break
+        if reached := select_nodes(group, reach_node, lambda pair: pair[1].reaches_majority):
+            infos.update([max(reached, key=lambda pair: pair[1].reaches_majority)])
         else:
-            errors += [result for result in results.values() if isinstance(result, NodeError)][:1]
+            errors.append(failures[group[0]])
     return infos, errors
 
 

@@ -42,7 +42,7 @@ def run_rotate(
         rotation.create_successor(state, urls or ())
     if not is_only_copy:
         rotation.reserve_successor(state, urls or (), wait_seconds)
-    regions = rotation.introduce_successor(state, urls or ())
+    regions = rotation.introduce_successor(state, urls or (), force=is_forced)
     print(f"The new key signs from now on. Back up {state / 'operator'} and {state / 'ca.crt'}.")
     # A node may have got its certificate before the change, or from a neighbor by now.
     while True:
@@ -51,7 +51,7 @@ def run_rotate(
             break
     if is_forced or all(o.is_held and not o.is_refused for o in outcomes if o.problem):
         successor_number = regions[0].state.authority.history.newest_number
-        rotation.retire_predecessor(state, urls or (), successor_number)
+        rotation.retire_predecessor(state, urls or (), successor_number, force=is_forced)
     if rotation.is_rotating(state):
         print(
             "The old key can still issue certificates, because retiring it would cut off some of "

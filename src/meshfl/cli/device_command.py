@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from meshfl.cli.client_options import RegionOption
+from meshfl.cli.exit_codes import EXIT_ERROR
 from meshfl.cli.inspect_command import run_list, run_show
 from meshfl.cli.operator_options import (
     ForceOption,
@@ -99,6 +100,7 @@ def run_enroll(
         if path:
             with open_new_devices(path, known_ids, revoked_ids) as devices:
                 entries = enroll_devices(changes, devices, api_port)
+            changes.commit()
             print(f"Enrolled devices: {len(entries):,}. Their nodes: {len(set(entries)):,}.")
             if any(device.node_name is None for device in devices):
                 location = (
@@ -134,6 +136,7 @@ def run_enroll(
             revoked_ids,
         )
         [entry] = enroll_devices(changes, [device], api_port)
+        changes.commit()
         print(f"Enrolled {device.device_id} on {entry.name} ({entry.api_url}).")
         if entry.region:
             print(f"It is in the region {entry.region!r}. Neighbors elsewhere get border links.")
@@ -152,21 +155,19 @@ def run_rate(
             help="Table with device_id and rating_kw. An empty cell removes a rating.",
         ),
     ],
+    urls: UrlOption = None,
 ) -> None:
     """Set the transformers' ratings for `meshfl overloads`. They never cross the mesh."""
     from meshfl.admin.device_files import open_ratings
-    from meshfl.admin.fleet_index import FleetIndex
     from meshfl.admin.ratings import rate_devices
-    from meshfl.admin.regional_changes import RegionalChanges
-    from meshfl.admin.registry import load_operator_state, lock_operator_directory
+    from meshfl.admin.regional_changes import open_regional_changes
 
-    with open_ratings(path) as ratings_kw, lock_operator_directory(state):
-        groups, paths = RegionalChanges(state, ()).group_saved_devices(ratings_kw), []
-        states = {name: load_operator_state(state, name) for name in groups}
-        # An unknown device must leave all regions unchanged.
-        for name, operator in states.items():
-            list(map(FleetIndex(operator.registry).find_device, groups[name]))
-        for name, operator in states.items():
+    with (
+        open_ratings(path) as ratings_kw,
+        open_regional_changes(state, urls or (), publishes=False) as changes,
+    ):
+        groups, paths = changes.group_devices(list(ratings_kw)), []
+        for name, operator in changes.open_regions(groups).items():
             paths += rate_devices(operator, {key: ratings_kw[key] for key in groups[name]})
     _report_ratings(paths)
 
@@ -200,6 +201,7 @@ def run_replace(
         entry = replace_device(
             changes, device_id, whole_node=whole_node, address=address, api_port=api_port
         )
+        changes.commit()
         if entry is None:
             print(f"{device_id} rejoins from its present node with empty protocol state.")
         else:
@@ -217,23 +219,31 @@ def run_revoke(
     force: ForceOption = False,
     urls: UrlOption = None,
 ) -> None:
-    """Exclude devices for good. A node's certificate is revoked with its last device."""
+    """Exclude devices for good. A node's certificate is revoked with its last device.
+
+    If all of them are revoked already, it publishes that again.
+    """
     from meshfl.admin.device_files import open_device_ids
-    from meshfl.admin.regional_life_cycle import revoke_devices
+    from meshfl.admin.regional_life_cycle import repeat_revocation, revoke_devices
 
     if (device_id is None) == (path is None):
         raise InputError("give either DEVICE_ID or --from FILE")
     selection = open_device_ids(path) if path else nullcontext([device_id or ""])
     with selection as device_ids, change_fleet(state, urls) as changes:
-        results = revoke_devices(changes, device_ids, force=force)
-        entries = [entry for _, region_entries in results.values() for entry in region_entries]
-        if path:
-            revoked_count = sum(count for count, _ in results.values())
-            print(f"Revoked {revoked_count:,} devices on {len(entries):,} nodes.")
+        if names := repeat_revocation(changes, device_ids):
+            print(f"{'All of these devices are' if path else f'{device_id} is'} revoked already.")
         else:
-            [entry] = entries
-            print(f"Revoked {device_id}; {entry.name} has {entry.device_count} devices left.")
-    RegionLoop(results).map_regions(
+            results = revoke_devices(changes, device_ids, force=force)
+            changes.commit()
+            names = list(results)
+            entries = [entry for _, region_entries in results.values() for entry in region_entries]
+            if path:
+                revoked_count = sum(count for count, _ in results.values())
+                print(f"Revoked {revoked_count:,} devices on {len(entries):,} nodes.")
+            else:
+                [entry] = entries
+                print(f"Revoked {device_id}; {entry.name} has {entry.device_count} devices left.")
+    RegionLoop(name for name in names if changes.changes[name].state.entries).map_regions(
         lambda name: _report_revocation(changes.changes[name]), is_concurrent=True
     )
 
@@ -242,8 +252,8 @@ def _report_revocation(change: "FleetChange") -> None:
     from meshfl.admin.gateways import RevocationStatus, wait_for_revocations
 
     gateways = [g for g in change.gateways if g.client.url in change.published_urls]
-    label = format_region_label(change)
-    if (status := wait_for_revocations(gateways)) is RevocationStatus.COMMITTED:
+    label, changes = format_region_label(change), change.state.registry.changes
+    if (status := wait_for_revocations(gateways, changes)) is RevocationStatus.COMMITTED:
         typer.echo(f"{label}An epoch has committed the revocation.")
     elif status is RevocationStatus.NOT_IN_ROSTER:
         typer.echo(
@@ -275,14 +285,15 @@ def run_publish(
 ) -> None:
     """Exchange signed changes with running nodes, in both directions.
 
-    Exits 1 if no node of some region responds.
+    Exits 1 if no node of some region responds, and 2 if one that responds has not got them.
     """
     from meshfl.admin.publishing import synchronize_changes
-    from meshfl.admin.regional_changes import create_region_loop, sort_farthest_first
+    from meshfl.admin.regional_changes import mark_published, sort_farthest_first
+    from meshfl.admin.registry import list_active_regions, lock_operator_directory, select_regions
     from meshfl.admin.revocation import describe_revoked_keys, list_nodes_with_revoked_keys
     from meshfl.client.status import format_names
 
-    def publish_region(name: str) -> bool:
+    def publish_region(name: str) -> "FleetChange":
         change, adopted_count = synchronize_changes(
             state, urls or (), kept_side, name, revokes_missing=revokes_missing
         )
@@ -294,12 +305,30 @@ def run_publish(
         report_publication(change)
         if names := list_nodes_with_revoked_keys(change.state.registry):
             typer.echo(f"warning: {describe_revoked_keys(names)}", err=True)
-        return bool(change.published_urls)
+        return change
 
-    loop = create_region_loop(state, region)
-    if kept_side and len(loop.names) > 1:
+    names = select_regions(state, region)
+    if kept_side and len(names) > 1:
         raise InputError("a conflict concerns one region; pass --region NAME with --keep")
-    loop.names = sort_farthest_first(state, loop.names, urls or ())
-    outcomes = loop.map_regions(publish_region)
+    loop = RegionLoop(sort_farthest_first(state, names, urls or ()))
+    results = loop.map_regions(publish_region)
+    delivered_names = [n for n, c in results.items() if c.published_urls and not c.has_failed]
+    with lock_operator_directory(state):
+        mark_published(state, delivered_names)
+    if any(delivered_names):
+        _align_borders(state, urls)
     loop.check_errors()
-    raise typer.Exit(0 if all(outcomes.values()) else 1)
+    active_changes = [results[name] for name in list_active_regions(state) if name in results]
+    if any(change.gateways and change.has_failed for change in active_changes):
+        raise typer.Exit(EXIT_ERROR)
+    raise typer.Exit(0 if all(change.gateways for change in active_changes) else 1)
+
+
+def _align_borders(state: Path, urls: list[str] | None) -> None:
+    """Sign the border's part of each revocation, if a lost copy or a discarded branch had it."""
+    from meshfl.admin.borders import align_borders, list_unaligned_regions
+
+    with change_fleet(state, urls) as changes:
+        # A region that is down or has a conflict gets its part from a later `publish`.
+        states = RegionLoop(list_unaligned_regions(changes)).map_regions(changes.open_region)
+        align_borders(changes, [name for name in states if changes.changes[name].gateways])

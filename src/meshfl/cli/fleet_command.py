@@ -12,6 +12,7 @@ from meshfl.cli.operator_options import StateOption, UrlOption, WaitOption
 from meshfl.cli.shared_options import expand_options
 from meshfl.client.regions import describe_regions
 from meshfl.client.schema import FleetInfo
+from meshfl.errors import MeshflError
 
 if TYPE_CHECKING:
     from meshfl.admin.control import ControlArguments
@@ -87,8 +88,8 @@ def run_rollback(
         options.state, cluster_id, version, **options.build_arguments()
     )
     _report_outcome(fleet)
-    if fleet and not any(c.frozen for c in fleet.clusters if c.cluster_id == cluster_id):
-        print(f"{cluster_id} is not frozen, so it trains on from that model.")
+    if fleet and not (cluster := control.find_renamed_cluster(fleet, cluster_id)).frozen:
+        print(f"{cluster.cluster_id} is not frozen, so it trains on from that model.")
 
 
 @app.command("activate")
@@ -133,7 +134,10 @@ def run_weather(
     state: StateOption,
     urls: UrlOption = None,
 ) -> None:
-    """Sign the file's new weather, and give it to a node, which spreads it through the mesh."""
+    """Sign the file's new weather, and give it to a node, which spreads it through the mesh.
+
+    Exits 2 if it cannot spread to some region.
+    """
     from meshfl.admin.weather import publish_weather
     from meshfl.client.status import format_names
 
@@ -145,9 +149,10 @@ def run_weather(
     if result.skipped_count:
         print(f"Skipped issues that are stored, superseded or expired: {result.skipped_count:,}.")
     warnings = list(map(str, result.errors))
-    if result.unreached_regions:
-        regions = describe_regions(result.unreached_regions)
-        warnings.append(f"no border link leads to the {regions}; add a --url of a node there")
+    for url in result.isolated_urls:
+        warnings.append(
+            f"{url} has no contact with a majority, so other nodes may lack the weather"
+        )
     if result.newest_issue_time is None:
         warnings.append("no row has an issue_time; observations alone change no forecast")
     for zones, problem in (
@@ -158,6 +163,11 @@ def run_weather(
             warnings.append(f"{problem} {format_names(list(map(repr, zones)))}")
     for warning in warnings:
         typer.echo(f"warning: {warning}", err=True)
+    if result.unreached_regions:
+        raise MeshflError(
+            f"no border link leads to the {describe_regions(result.unreached_regions)}, and no "
+            "node there has stored the weather; repeat the command with a --url of one that runs"
+        )
 
 
 def _report_outcome(fleet: FleetInfo | None) -> None:

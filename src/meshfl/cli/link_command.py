@@ -21,6 +21,7 @@ def run_add(device_ids: DevicesArgument, state: StateOption, urls: UrlOption = N
 
     with change_fleet(state, urls) as changes:
         (first, second), moved_devices = change_link(changes, device_ids, is_added=True)
+        changes.commit()
         print(f"Linked {device_ids[0]} and {device_ids[1]}.")
         if first != second:
             print(
@@ -51,4 +52,5 @@ def run_remove(
 
     with change_fleet(state, urls) as changes:
         change_link(changes, device_ids, is_added=False, force=force)
+        changes.commit()
         print(f"Unlinked {device_ids[0]} and {device_ids[1]}.")

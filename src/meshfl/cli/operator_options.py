@@ -1,12 +1,13 @@
 """Options and steps shared by the commands that use the operator's keys."""
 
-import shlex
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+
+from meshfl.cli.exit_codes import EXIT_ERROR
 
 if TYPE_CHECKING:
     from meshfl.admin.publishing import FleetChange
@@ -41,13 +42,23 @@ ForceOption = Annotated[
 
 @contextmanager
 def change_fleet(state: Path, urls: list[str] | None) -> Iterator["RegionalChanges"]:
-    """Report each region in which the caller has signed a change."""
+    """Report each region that must get a change, and exit with 2 if that has failed in any.
+
+    The caller prints its result only after `commit`.
+    """
     from meshfl.admin.regional_changes import open_regional_changes
 
     with open_regional_changes(state, urls or ()) as changes:
         yield changes
-    for change in changes.list_signed():
-        report_change(change)
+    names = changes.required_names.union(changes.list_signed())
+    reported = [changes.changes[name] for name in changes.region_names if name in names]
+    for change in reported:
+        report_publication(change)
+        for gateway in change.gateways:
+            if gateway.head.conflict:
+                typer.echo(f"warning: {gateway.client.url}: {gateway.head.conflict}", err=True)
+    if any(change.has_failed for change in reported):
+        raise typer.Exit(EXIT_ERROR)
 
 
 def format_region_label(change: "FleetChange") -> str:
@@ -55,25 +66,10 @@ def format_region_label(change: "FleetChange") -> str:
     return name and f"region {name!r}: "
 
 
-def report_change(change: "FleetChange") -> None:
-    report_publication(change)
-    for gateway in change.gateways:
-        if gateway.head.conflict:
-            typer.echo(f"warning: {gateway.client.url}: {gateway.head.conflict}", err=True)
-
-
 def report_publication(change: "FleetChange") -> None:
-    reached_urls, label = change.published_urls, format_region_label(change)
-    if reached_urls:
-        print(f"{label}Published to {len(reached_urls)} nodes, which pass it on through the mesh.")
+    label = format_region_label(change)
+    if problem := change.describe_problem():
+        typer.echo(f"{'error' if change.has_failed else 'warning'}: {label}{problem}", err=True)
     else:
-        state = shlex.quote(str(change.state.state_directory))
-        problem = (
-            "the change may take effect, but no node confirmed that it is stored"
-            if change.gateways
-            else "no running node was reached, so the fleet does not know the change yet"
-        )
-        typer.echo(
-            f"warning: {label}{problem}; run: meshfl device publish --state {state} [--url URL]",
-            err=True,
-        )
+        node_count = len(change.published_urls)
+        print(f"{label}Published to {node_count} nodes, which pass it on through the mesh.")

@@ -31,7 +31,8 @@ def run_renew(
 ) -> None:
     """Certify the nodes' present keys again, and deliver each certificate through the mesh.
 
-    Exits 2 if some nodes have not confirmed theirs. If no node runs, it only writes the files.
+    Exits 2 if some nodes have not confirmed theirs. Without --url and without a running node, it
+    only writes the files.
     """
     from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS
     from meshfl.admin.fleet_index import FleetIndex
@@ -45,8 +46,8 @@ def run_renew(
     with open_regional_changes(state, urls or ()) as changes:
         node_regions, groups, paths = map_node_regions(state), defaultdict(list), []
         for node in nodes or ():
-            groups[node_regions.get(node, changes.region_names[0])].append(node)
-        for name, operator in changes.open_regions(groups or changes.region_names).items():
+            groups[node_regions.get(node, changes.active_names[0])].append(node)
+        for name, operator in changes.open_regions(groups or changes.active_names).items():
             if is_resumed:
                 list(map(FleetIndex(operator.registry).find_node, groups[name]))
             else:
@@ -64,7 +65,7 @@ def run_renew(
         )
     if paths and not any(change.gateways for change in regions):
         print("Copy each file into its node's directory, or deliver them later with --resume.")
-        return
+        raise typer.Exit(EXIT_ERROR if urls else 0)
     outcomes = collect_outcomes(deliver_pending(regions, nodes or (), is_direct=not urls))
     report_outcomes(outcomes, len(outcomes))
 

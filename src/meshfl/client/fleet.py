@@ -3,7 +3,7 @@
 import logging
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
 from http import HTTPStatus
 from typing import TypeVar
@@ -97,18 +97,20 @@ class FleetClient:
         node_regions: Mapping[NodeClient, str] = {},
         region: str | None = None,
         crosses_borders: bool = False,
+        active_regions: Collection[str] = (),
     ) -> None:
         """Only with `load_names` can the client name the devices of other nodes than `nodes`.
 
         It takes a region's name. `node_regions` gives the region of a node that does not respond.
         With `region`, the results cover that region alone. With `crosses_borders`, `nodes` are
-        gateways to the regions that have none of them.
+        gateways to the regions that have none of them. If `active_regions` is not empty, all
+        devices of the other regions are revoked, and those are expected only if they respond.
         """
         self._load_names, self._node_regions, self._region = load_names, node_regions, region
         if not nodes:
             raise InputError("nodes is empty; give at least one node")
         self.nodes = list(nodes)
-        self._crosses_borders = crosses_borders
+        self._crosses_borders, self._active_regions = crosses_borders, active_regions
         self._route_finders: dict[NodeClient, RouteFinder] = {}
 
     def query_nodes(
@@ -213,7 +215,10 @@ class FleetClient:
             if isinstance(summary, NodeSummary) and (name := summary.region or "") not in groups:
                 summary = NodeError(node.url, describe_other_fleet(summary))
             groups[name if name in groups else self._region or next(iter(groups))][node] = summary
-        return groups if self._region is None else {self._region: groups[self._region]}
+        if self._region is not None:
+            return {self._region: groups[self._region]}
+        active_names = self._active_regions or groups
+        return {name: group for name, group in groups.items() if group or name in active_names}
 
     def map_regions(
         self,

@@ -71,12 +71,16 @@ def describe_regions(names: Sequence[str]) -> str:
     return f"region{'s' * (len(names) > 1)} {', '.join(map(repr, names))}"
 
 
-def join_fleets(fleets: Sequence[FleetInfo]) -> FleetInfo:
-    """Describe several regions as one fleet. It has `health` only if all of the fleet's have."""
+def join_fleets(fleets: Sequence[FleetInfo], region_count: int = 0) -> FleetInfo:
+    """Describe several regions as one fleet. It has `health` only if all of the fleet's have.
+
+    `region_count` omits the regions without devices. By default, all count.
+    """
     if len(fleets) == 1:
         return fleets[0]
     newest = max(fleets, key=lambda fleet: fleet.epoch)
     healths = [fleet.health for fleet in fleets if fleet.health]
+    region_count = region_count or len(newest.region_names)
     common_settings = set.intersection(*(set(f.changed_settings.items()) for f in fleets))
     return replace(
         newest,
@@ -85,7 +89,7 @@ def join_fleets(fleets: Sequence[FleetInfo]) -> FleetInfo:
         revoked_voter_count=sum(fleet.revoked_voter_count for fleet in fleets),
         clusters=[cluster for fleet in fleets for cluster in fleet.clusters],
         cut_certificates=[cut for fleet in fleets for cut in fleet.cut_certificates],
-        health=_join_healths(healths) if len(healths) == len(newest.region_names) else None,
+        health=_join_healths(healths) if len(healths) == region_count else None,
         changed_settings={
             k: v for k, v in newest.changed_settings.items() if (k, v) in common_settings
         },

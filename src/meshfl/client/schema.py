@@ -405,12 +405,21 @@ class ChangePage(Struct, frozen=True):
     region: str = ""
     # Those of the authorities after the first, whose hash is `authority_hash`.
     successor_hashes: list[str] = []
+    # The roster of `epoch` has only lower device indexes. Releases up to 0.5.0 omit it.
+    voter_index_limit: int = 0
+    # As in ChangeReceipt.
+    reaches_majority: bool = True
 
 
 class ChangeReceipt(Struct, frozen=True):
-    """The node holds the operator's first `change_count` signed changes durably."""
+    """The node holds the operator's first `change_count` signed changes durably.
+
+    `reaches_majority` is false if it had no contact with over half of its region's voters, or if
+    the changes have revoked it. Releases up to 0.5.0 omit it.
+    """
 
     change_count: int
+    reaches_majority: bool = True
 
 
 class Health(Struct, frozen=True):

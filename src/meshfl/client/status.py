@@ -216,7 +216,7 @@ def join_statuses(statuses: Sequence[FleetStatus]) -> FleetStatus:
         return statuses[0]
     fleets = [status.fleet for status in statuses if status.fleet]
     state_counts = sum((Counter(status.state_counts) for status in statuses), Counter[str]())
-    fleet = join_fleets(fleets) if fleets else None
+    fleet = join_fleets(fleets, len(statuses)) if fleets else None
     return FleetStatus(
         fleet and replace(fleet, health=fleet.health if len(fleets) > 1 else None),
         dict(state_counts.most_common()),

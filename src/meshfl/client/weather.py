@@ -27,6 +27,8 @@ class WeatherInfo(Struct, frozen=True):
     publication: int
     is_gateway: bool
     zones: list[ZoneInfo]
+    # As in ChangeReceipt.
+    reaches_majority: bool = True
 
 
 class WeatherPage(Struct, frozen=True, forbid_unknown_fields=True):

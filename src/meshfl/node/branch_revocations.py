@@ -11,6 +11,7 @@ from msgspec import MsgspecError, Struct, msgpack
 
 from meshfl.errors import ProtocolError
 from meshfl.node.changes import (
+    BorderChange,
     CertificateRevocation,
     DeviceRevocation,
     Enrollment,
@@ -67,6 +68,8 @@ def list_branch_revocations(
             case EnrollmentRange():
                 limits.append(change.first_index)
             case DeviceRevocation() | CertificateRevocation() | RevocationBatch() | RevocationSet():
+                revoking.append(signed_change)
+            case BorderChange() if change.minimum_serials:
                 revoking.append(signed_change)
             case PolicyChange() if change.incarnation:
                 revoking.append(signed_change)

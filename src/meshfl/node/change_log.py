@@ -168,6 +168,9 @@ class ChangeLog(ChangeChain):
         for change in split_change(revoking_change, NO_NODE):
             if isinstance(change, DeviceRevocation) and change.index < limit:
                 self.revoked_devices.add(change.index)
+            elif isinstance(change, BorderChange):
+                for node, minimum_serial in change.minimum_serials.items():
+                    self._branch_serials[node].append((minimum_serial, fork_count))
             elif isinstance(change, CertificateRevocation):
                 self._branch_serials[change.node].append((change.minimum_serial, fork_count))
                 if self.is_key_revoked(change.node, self._minimum_serials.get(change.node, 0)):
@@ -196,6 +199,10 @@ class ChangeLog(ChangeChain):
             key_serial < minimum_serial and key_serial not in self._issued_serials[fork_count]
             for minimum_serial, fork_count in (*self._branch_serials.get(node, ()), *by_grant)
         )
+
+    def get_minimum_serial(self, node: str) -> int:
+        """Return the lowest serial number that this chain itself accepts for a key of `node`."""
+        return self._minimum_serials.get(node, 0)
 
     def is_retired(self, holder: Holder) -> bool:
         is_listed = self._new_addresses.get(format_node_name(holder.node), "") is None

@@ -326,13 +326,15 @@ def issues_identity(change: Change) -> bool:
 
 
 def list_issued_serials(change: Change) -> list[int]:
-    """Return the serial numbers of the keys that the change comes with."""
+    """Return the serial numbers of the keys that the change comes with, or accepts."""
     if isinstance(change, EnrollmentRange):
         return list(range(change.first_serial, change.first_serial + change.count))
     if isinstance(change, EnrollmentBatch) and change.new_nodes:
         return [serial for _, serial, *_ in msgpack.decode(change.new_nodes).values()]
     if isinstance(change, CertificateRevocation) and change.has_successor:
         return [change.minimum_serial]
+    if isinstance(change, BorderChange):
+        return list(change.minimum_serials.values())
     return []
 
 

@@ -240,6 +240,9 @@ def read_node_list(state_directory: Path) -> list[NodeEntry]:
     return [entry.relocate(state_directory) for entry in entries]
 
 
+def encode_node_list(entries: list[NodeEntry]) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(entries)) + b"\n"
+
+
 def write_node_list(state_directory: Path, entries: list[NodeEntry]) -> None:
-    content = msgspec.json.format(msgspec.json.encode(entries)) + b"\n"
-    write_file(state_directory / NODE_LIST_FILE, content)
+    write_file(state_directory / NODE_LIST_FILE, encode_node_list(entries))

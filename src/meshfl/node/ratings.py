@@ -10,7 +10,7 @@ from msgspec import Meta, json
 from meshfl.errors import InputError
 from meshfl.node.config import RATINGS_FILE, decode_file
 
-_DECODER = json.Decoder(dict[str, Annotated[float, Meta(gt=0)]])
+decode_ratings = json.Decoder(dict[str, Annotated[float, Meta(gt=0)]]).decode
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +33,7 @@ class RatingsFile:
         if file_version != self._file_version:
             self._file_version, self._ratings_kw, self.problem = file_version, {}, None
             try:
-                self._ratings_kw = decode_file(self._path, _DECODER.decode) if file_version else {}
+                self._ratings_kw = decode_file(self._path, decode_ratings) if file_version else {}
             except InputError as error:
                 self.problem = str(error)
                 logger.error("ignoring all ratings: %s", error)

@@ -16,6 +16,7 @@ from meshfl.node.assembly import Node
 from meshfl.node.changes import open_change
 from meshfl.node.credentials import hash_certificate
 from meshfl.node.http.requests import BodyReader, build_json, decode_body, parse_query
+from meshfl.node.majority_contact import reaches_majority
 
 
 class ChangeQuery(Struct):
@@ -63,6 +64,8 @@ class ChangeHandlers:
             revoked_voter_count=revoked_count if roster else None,
             epoch=self._node.host.newest_epoch.number,
             region=self._node.region.name,
+            voter_index_limit=roster.max() + 1 if roster else 0,
+            reaches_majority=reaches_majority(self._node.host),
         )
         return build_json(page)
 
@@ -72,7 +75,8 @@ class ChangeHandlers:
             return await self._store_changes(signed_changes)
 
     async def _store_changes(self, signed_changes: list[bytes]) -> web.Response:
-        has_conflict = False
+        # A change may remove the link on which it has just been passed on.
+        has_conflict, is_connected = False, reaches_majority(self._node.host)
         for signed_change in signed_changes:
             self._node.receive_change(signed_change)
             # Only the last one counts, since a higher term adopts the changes before it.
@@ -85,7 +89,8 @@ class ChangeHandlers:
                 "another change has that sequence number, because another copy of the state "
                 "directory issued it; run `meshfl device publish`"
             )
-        return await self._build_receipt()
+        # A node that a change has revoked stops, and repeats no lost message.
+        return await self._build_receipt(is_connected and not self._node.stopped.done())
 
     async def _post_enrollments(self, request: web.Request) -> web.Response:
         node = self._node
@@ -95,7 +100,7 @@ class ChangeHandlers:
                     raise InputError("this node lacks the change of an enrollment; post that first")
                 await node.driver.request_gate.wait_for_turn()
         node.transport.change_driver.schedule_messages()
-        return await self._build_receipt()
+        return await self._build_receipt(reaches_majority(node.host))
 
     async def _search_enrollments(self, request: web.Request) -> web.Response:
         async with self._body_reader.read_body(request) as body:
@@ -107,7 +112,7 @@ class ChangeHandlers:
         driver.schedule_messages()
         return build_json(signed_bodies)
 
-    async def _build_receipt(self) -> web.Response:
+    async def _build_receipt(self, is_connected: bool) -> web.Response:
         if not await self._node.store_changes():
             raise StorageError("the changes were not stored: the disk is full or failing")
-        return build_json(schema.ChangeReceipt(self._node.changes.change_count))
+        return build_json(schema.ChangeReceipt(self._node.changes.change_count, is_connected))

@@ -18,6 +18,7 @@ from meshfl.client.weather import (
 from meshfl.errors import InputError, StorageError
 from meshfl.node.assembly import Node
 from meshfl.node.http.requests import BodyReader, build_json, decode_body
+from meshfl.node.majority_contact import reaches_majority
 from meshfl.weather.signatures import encode_gateway_grant, verify_issue
 from meshfl.weather.wire.messages import Announcement, SignedIssue
 
@@ -46,7 +47,8 @@ class WeatherHandlers:
             for zone, log in sorted(store.logs.items())
         ]
         is_gateway = store.is_serving_all() and self._node.host.weather.is_durable
-        return build_json(WeatherInfo(self._node.config.name, store.publication, is_gateway, zones))
+        name, is_connected = self._node.config.name, reaches_majority(self._node.host)
+        return build_json(WeatherInfo(name, store.publication, is_gateway, zones, is_connected))
 
     async def _post_page(self, request: web.Request) -> web.Response:
         node, store = self._node, self._get_store()
