@@ -58,6 +58,20 @@ def test_frames_cross_a_border_and_no_device_is_admitted(fleet, transport):
     uvloop.run(run())
 
 
+def test_a_foreign_node_at_an_unknown_address_gets_replies(fleet, transport):
+    async def run():
+        # Node 2 does not run, so its address stands for the former one of node 1.
+        settings = replace(read_config(fleet.get_entry(0).config).settings, fleet_id="r0")
+        border_peers = {"node-1": fleet.get_entry(2).mesh_address}
+        west = Endpoint(fleet, 0, transport, settings=settings, peers={}, border_peers=border_peers)
+        east = start_endpoint(fleet, 1, transport, [0])
+        await east.deliver_frame(west, b"request")
+        await west.deliver_frame(east, b"reply")
+        await asyncio.gather(west.stop(), east.stop())
+
+    uvloop.run(run())
+
+
 def test_a_foreign_node_without_a_border_link_is_refused(fleet, transport):
     async def run():
         west, east = (

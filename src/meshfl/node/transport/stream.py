@@ -144,8 +144,9 @@ class StreamTransport(Transport):
         link = self._get_link(name)
         if link.is_up and link.outbound:
             link.outbound.send_frame(FrameKind.HOST, frame)
-        elif link.outbound and name in self._border_peers:
-            link.outbound.send_frame(FrameKind.BORDER, frame)
+        elif name in self._border_peers and (connection := link.outbound or link.inbound):
+            # The change that states a foreign node's new address may have to cross this link.
+            connection.send_frame(FrameKind.BORDER, frame)
 
     def broadcast_change(self, signed_change: bytes) -> None:
         # Peers get the change before any frame that depends on it.
@@ -202,6 +203,7 @@ class StreamTransport(Transport):
             if connection.dialed_name:
                 self._get_link(name).outbound = connection
             else:
+                self._get_link(name).inbound = connection
                 self._get_link(name).redial.set()
         elif connection.dialed_name is None:
             self._send_greeting(connection)
