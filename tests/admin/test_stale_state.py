@@ -3,12 +3,13 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from meshfl.admin.enrollment import NewDevice, enroll_devices
 from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.admin.revocation import revoke_devices
 from meshfl.errors import InputError
-from meshfl.node.config import read_config
+from meshfl.node.config import read_config, read_node_list
 from meshfl.node.credentials import Credentials
 from tests.operations.test_change_conflicts import copy_state, read_files, run_device_command
 from tests.support.commands import run_command, run_json
@@ -211,3 +212,22 @@ def test_a_new_node_gets_the_api_port_of_the_fleet_wherever_it_is_free(create_fl
         device = NewDevice("local", operator.registry.device_ids[:1], address="127.0.0.4:7600")
         with pytest.raises(InputError, match="node-0 uses port 7700"):
             enroll_devices(operator, [device], 7700)
+
+
+def test_a_restored_backup_removes_no_node_from_the_list(create_fleet):
+    fleet = create_fleet(6, 3)
+    backup, device_ids = read_files(fleet.state / "operator"), read_registry(fleet.state).device_ids
+    fleet.start_node(0)
+    wait_until(fleet.get_client(0).get_fleet)
+    enroll_and_replace(fleet)
+    entries = read_node_list(fleet.state)
+    restore_files(backup)
+    assert run_command("upgrade", "--transport", "tls", "--state", fleet.state).exit_code == 0
+    assert read_node_list(fleet.state) == entries
+    assert {read_config(entry.config).transport for entry in entries} == {"tls"}
+    fleet.kill_nodes(0)
+    restore_files(backup)
+    with pytest.raises(InputError, match="older than the entry of node-2, node-3"):
+        run_command("upgrade", "--state", fleet.state)
+    run_device_command(fleet.state, "revoke", device_ids[0], "--force")
+    assert read_node_list(fleet.state) == [replace(entries[0], device_count=1), *entries[1:]]

@@ -38,6 +38,7 @@ from meshfl.admin.settings import write_changed_settings
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeError
 from meshfl.client.schema import FleetInfo
+from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.node.branch_revocations import decode_branch_revocation, list_branch_revocations
 from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
@@ -135,6 +136,21 @@ def begin_change(state: OperatorState, urls: Sequence[str] = ()) -> FleetChange:
     return FleetChange(state, gateways, bool(urls))
 
 
+def check_node_list(state: OperatorState) -> None:
+    """Raise InputError if the registry is older than nodes.json, which no backup of it has."""
+    directories = {
+        Path(entry.config).parent.name
+        for record in state.registry.nodes
+        for entry in (record.entry, *(former for _, former, _ in record.predecessors))
+    }
+    saved_entries = state.list_saved_entries()
+    if names := [e.name for e in saved_entries if Path(e.config).parent.name not in directories]:
+        raise InputError(
+            f"operator/ is older than the entry of {format_names(names)} in nodes.json; catch up "
+            "from a running node with `meshfl device publish`"
+        )
+
+
 def finish_change(change: FleetChange, urls: Sequence[str] = ()) -> None:
     """Send the changes. If a route across borders fails, search another.
 
@@ -190,7 +206,8 @@ def synchronize_changes(
         if adopted_count and not region_name:
             write_changed_settings(state_directory, _get_newest_fleet(gateways).changed_settings)
         missing_nodes = [entry.name for entry in revoke_missing_devices(state)]
-        if adopted_count or kept_side or missing_nodes:
+        is_list_outdated = gateways and state.list_saved_entries() != state.entries
+        if adopted_count or kept_side or missing_nodes or is_list_outdated:
             state.save_registry()
         index_limit = max((gateway.head.voter_index_limit for gateway in gateways), default=0)
         revoke_discarded_voters(state, index_limit)
@@ -220,6 +237,7 @@ def catch_up_registry(
     registry = state.registry
     first_count, chain_hashes = len(registry.changes), list_chain_hashes(registry.changes)
     if gateways:
+        state.unchecked_entries = None
         registry.adopt_edited_settings(gateways[0].head.shared_settings)
     for gateway in gateways:
         revocations = map(decode_branch_revocation, gateway.head.branch_revocations)

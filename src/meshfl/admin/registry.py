@@ -242,6 +242,8 @@ class OperatorState:
     registry: Registry
     # If set, this state's files are written with its next `commit`.
     transaction: "OperatorTransaction | None" = None
+    # The `entries` that were read from disk, until the registry has caught up with a running node.
+    unchecked_entries: list[NodeEntry] | None = None
 
     @property
     def entries(self) -> list[NodeEntry]:
@@ -255,7 +257,9 @@ class OperatorState:
         """Return the nodes of the other regions, as the transaction would leave them."""
         directory, region = self.state_directory, self.registry.region
         pending = self.transaction.states if self.transaction else {}
-        entries = [e for n, state in pending.items() if n != region.name for e in state.entries]
+        entries = [
+            e for n, state in pending.items() if n != region.name for e in state._merge_entries()
+        ]
         saved_names = set(region.names) - {region.name, *pending}
         if saved_names and files.is_provisioned(directory):
             return entries + [e for e in files.read_node_list(directory) if e.region in saved_names]
@@ -284,10 +288,23 @@ class OperatorState:
 
     def list_fleet_entries(self) -> list[NodeEntry]:
         """Return the content of nodes.json."""
-        if not self.registry.region.name:
-            return self.entries
-        entries = [*self.entries, *self.list_foreign_entries()]
+        entries = [*self._merge_entries(), *self.list_foreign_entries()]
         return sorted(entries, key=lambda entry: files.parse_node_number(entry.name))
+
+    def list_saved_entries(self) -> list[NodeEntry]:
+        """Return this region's part of nodes.json, which is empty if that is unreadable."""
+        with suppress(InputError):
+            entries = files.read_node_list(self.state_directory)
+            return [entry for entry in entries if entry.region == self.registry.region.name]
+        return []
+
+    def _merge_entries(self) -> list[NodeEntry]:
+        """A restored registry is older than nodes.json, so it replaces only what has changed."""
+        if self.unchecked_entries is None or not (saved_entries := self.list_saved_entries()):
+            return self.entries
+        former, present = set(self.unchecked_entries), set(self.entries)
+        changed_names = {entry.name for entry in former ^ present}
+        return [*(e for e in saved_entries if e.name not in changed_names), *(present - former)]
 
     def is_listed(self) -> bool:
         """Return whether nodes.json has exactly the entries of this region, one of several."""
@@ -478,4 +495,6 @@ def load_operator_state(state_directory: Path, region_name: str) -> OperatorStat
     for record in registry.nodes:
         record.entry = record.entry.relocate(state_directory)
     _adopt_edited_config(registry)
-    return OperatorState(state_directory, select_authority(state_directory, registry), registry)
+    state = OperatorState(state_directory, select_authority(state_directory, registry), registry)
+    state.unchecked_entries = state.entries
+    return state

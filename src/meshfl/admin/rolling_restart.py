@@ -8,6 +8,7 @@ import numpy as np
 
 from meshfl.admin.discovery import connect_fleet
 from meshfl.admin.mesh_graph import build_mesh_graph
+from meshfl.admin.publishing import check_node_list
 from meshfl.admin.regional_changes import open_regional_changes
 from meshfl.admin.registry import Registry
 from meshfl.admin.restart_batches import Batch, BatchPlanner
@@ -16,7 +17,7 @@ from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import NodeSummary
 from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError
-from meshfl.node.config import NodeEntry, read_node_list
+from meshfl.node.config import NodeEntry
 from meshfl.protocol.status import NO_QUORUM
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -103,13 +104,8 @@ def _catch_up_registry(state_directory: Path, region_name: str) -> Registry:
     """Return a registry that has exactly the region's nodes of nodes.json. Either may be older."""
     with open_regional_changes(state_directory, publishes=False) as changes:
         state = changes.open_region(region_name)
-        listed = {e.name for e in read_node_list(state_directory) if e.region == region_name}
-        if names := sorted(listed - {record.entry.name for record in state.registry.nodes}):
-            raise InputError(
-                f"nodes.json lists {format_names(names)}, which operator/ does not know; catch up "
-                "with `meshfl device publish`"
-            )
-        if listed != {entry.name for entry in state.entries}:
+        check_node_list(state)
+        if {e.name for e in state.list_saved_entries()} != {e.name for e in state.entries}:
             state.save_registry()
     return state.registry
 

@@ -7,8 +7,10 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.generations import read_generations
+from meshfl.admin.publishing import begin_change, check_node_list
 from meshfl.admin.registry import list_region_names, open_operator_state
 from meshfl.admin.tokens import ensure_token
+from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.config import NodeConfig, TransportName
 from meshfl.storage.files import write_files
@@ -34,6 +36,12 @@ def _upgrade_region(
 ) -> UpgradeResult:
     new_token_count = 0
     with open_operator_state(state_directory, region_name) as state:
+        try:
+            check_node_list(state)
+        except InputError:
+            # Otherwise no node is asked, since those of an early release cannot answer.
+            begin_change(state)
+            check_node_list(state)
         digest = ensure_token(state_directory / files.METRICS_TOKEN_FILE)
 
         def upgrade_config(config: NodeConfig) -> NodeConfig:
