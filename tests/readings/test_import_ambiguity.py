@@ -1,5 +1,9 @@
 """A file that allows two readings is refused with the flag for each, and no intact row changes."""
 
+from datetime import datetime
+from itertools import pairwise
+from zoneinfo import ZoneInfo
+
 import pytest
 
 from meshfl.errors import InputError
@@ -130,3 +134,41 @@ def test_local_days_that_would_count_for_the_previous_step_are_refused(tmp_path)
         import_csv(tmp_path, text, ZURICH)
     rows = import_csv(tmp_path, text, f"{ZURICH} --clock-zone UTC")
     assert rows == build_rows("export", START, 1440, [2, 0, 1, 2, 0])
+
+
+@pytest.mark.parametrize("names", [["T1", "T2", "T3"], ["North", "South", "East"]])
+def test_meters_in_an_unknown_column_are_not_merged(tmp_path, names):
+    lines = [
+        f"{name},2024-02-20 0{hour}:00:{7 * index:02},{index}\n"
+        for hour in range(9)
+        for index, name in enumerate(names)
+    ]
+    text = "Transformer,Time,kW\n" + "".join(lines)
+    with pytest.raises(InputError, match="--device-column Transformer"):
+        import_csv(tmp_path, text, UTC)
+    rows = import_csv(tmp_path, text, f"{UTC} --device-column Transformer")
+    assert {name: load for name, _, load in rows} == dict(zip(names, range(3), strict=True))
+
+
+@pytest.mark.parametrize(
+    ("header", "template"),
+    [
+        ("Start,End", "{0:%Y-%m-%d %H:%M},{1:%Y-%m-%d %H:%M}"),
+        ("Start,End", "{0:%Y-%m-%dT%H:%M%z},{1:%Y-%m-%dT%H:%M%z}"),
+        ("Datum,von,bis", "{0:%d.%m.%Y,%H:%M},{1:%H:%M}"),
+        ("Time", "{0:%Y-%m-%d %H:%M} - {1:%Y-%m-%d %H:%M}"),
+        ("Time", "{0:%Y-%m-%d %H:%M} - {1:%H:%M}"),
+    ],
+)
+@pytest.mark.parametrize("date", ["2024-02-20", "2024-03-31", "2024-10-27"])
+def test_energy_is_divided_by_the_length_that_its_row_states(tmp_path, header, template, date):
+    zone = ZoneInfo("Europe/Zurich")
+    start = datetime.fromisoformat(date).replace(tzinfo=zone).timestamp()
+    bounds = [start + 900 * index for index in [*range(40), *range(56, 100)]]
+    lines = [
+        template.format(*(datetime.fromtimestamp(bound, zone) for bound in (first, last)))
+        + f",{(1 + index % 3) * (last - first) / 3600}\n"
+        for index, (first, last) in enumerate(pairwise(bounds))
+    ]
+    rows = import_csv(tmp_path, f"{header},kWh\n{''.join(lines)}", ZURICH)
+    assert rows == [("export", first, 1 + index % 3) for index, first in enumerate(bounds[:-1])]

@@ -36,6 +36,7 @@ from meshfl.readings.importing.records import (
     SeriesKey,
 )
 from meshfl.readings.importing.registers import convert_totals, resembles_register
+from meshfl.readings.importing.stated_lengths import apply_stated_lengths
 from meshfl.readings.outliers import describe_outliers, find_outliers
 from meshfl.readings.series import MAX_LOAD_KW
 from meshfl.readings.time_zones import format_timestamp
@@ -163,7 +164,7 @@ class Cleaner:
         else:
             if unit in _ENERGY_UNITS:
                 self._check_stated_interval(key, measure_lengths())
-                loads *= 3600 / measure_lengths()
+                loads *= 3600 / self._find_energy_lengths(key, series, measure_lengths())
                 for length in np.unique(measure_lengths()):
                     self._readings.add_note(f"Converted {unit} per {length / 60:g} minutes to kW.")
             localized = self._locator.locate_starts(
@@ -181,6 +182,17 @@ class Cleaner:
             self._readings.counts[description] += int(is_counted.sum())
         is_kept = is_valid & ~localized.is_skipped
         return Meter(localized.timestamps[is_kept], loads[is_kept])
+
+    def _find_energy_lengths(
+        self, key: SeriesKey, series: RawSeries, measured: NDArray[np.int64]
+    ) -> NDArray[np.int64]:
+        stated = self._readings.take_stated_lengths(key, series.seconds)
+        if stated is None or self._options.interval_minutes:
+            return measured
+        lengths = apply_stated_lengths(measured, stated, self._locator.find_clock_changes(series))
+        count = int((lengths != measured).sum())
+        self._readings.counts["values converted with the length that their rows state"] += count
+        return lengths
 
     def _check_stated_interval(self, key: SeriesKey, lengths: NDArray[np.int64]) -> None:
         if not key.unit_seconds or self._options.interval_minutes:

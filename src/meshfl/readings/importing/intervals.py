@@ -72,6 +72,12 @@ class IntervalLocator:
         starts = self.locate_starts(key, series, np.full(len(series.values), key.interval_seconds))
         return starts._replace(timestamps=starts.timestamps + key.interval_seconds)
 
+    def find_clock_changes(self, series: RawSeries) -> NDArray[np.bool_]:
+        """Return the rows whose local time lies within two hours of a change of the offset."""
+        shifted = (series._replace(seconds=series.seconds + shift) for shift in (-7200, 7200))
+        before, after = (self._localizer.localize_series(part).timestamps for part in shifted)
+        return np.asarray(after - before != 2 * 7200)
+
     def check_clock(self) -> None:
         """After the last series, refuse a clock that ignored every change of the zone's offset."""
         if self._single_hour_problem and not self._follows_clock_changes:

@@ -114,6 +114,8 @@ class RawReadings:
         # Evidence of the time zone.
         self.declared_zones: set[str] = set()
         self.offset_samples: list[datetime] = []
+        # By series, parts of the times of rows and of the lengths that those state.
+        self._stated_lengths: dict[SeriesKey, list[NDArray[np.int64]]] = {}
         self._codes: dict[SeriesKey, int] = {}
         self._chunks: list[tuple[NDArray[np.generic], ...]] = []
 
@@ -138,6 +140,22 @@ class RawReadings:
             codes[key_indexes], *chunk, np.asarray(rounding_errors, np.int8)
         )
         self._chunks.append(tuple(array.ravel() for array in arrays))
+
+    def add_stated_lengths(
+        self, key: SeriesKey, seconds: NDArray[np.int64], lengths: NDArray[np.int64]
+    ) -> None:
+        self._stated_lengths.setdefault(key, []).append(np.stack([seconds, lengths]))
+
+    def take_stated_lengths(
+        self, key: SeriesKey, seconds: NDArray[np.int64]
+    ) -> NDArray[np.int64] | None:
+        """Return the length that the row at each of `seconds` states, or 0."""
+        if not (parts := self._stated_lengths.pop(key, None)):
+            return None
+        times, lengths = np.concatenate(parts, axis=1)
+        order = times.argsort()
+        rows = order[times.searchsorted(seconds, sorter=order).clip(max=len(order) - 1)]
+        return np.where(times[rows] == seconds, lengths[rows], 0)
 
     def list_keys(self) -> list[SeriesKey]:
         """Return the keys of all series in file order."""

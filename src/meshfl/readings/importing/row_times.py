@@ -13,6 +13,7 @@ from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.records import Clock, RawReadings
 from meshfl.readings.importing.refusals import CLOCK_ADVICE, LABEL_ADVICE, Refusals
 from meshfl.readings.importing.second_fractions import parse_rounding_errors
+from meshfl.readings.importing.stated_lengths import find_end_column, parse_lengths
 from meshfl.readings.importing.time_columns import TimeColumns
 from meshfl.readings.importing.timestamps import TimestampParser
 from meshfl.readings.series import DAY_SECONDS
@@ -30,6 +31,11 @@ class RowTimeParser:
         self._parser = TimestampParser(table, times.timestamp, options, readings)
         self._utc_offset = None if options.clock_zone else _find_stated_offset(layout, readings)
         self._has_local_times = False
+        self._has_starts = times.label == IntervalLabel.START and not times.offsets
+        self._has_starts &= not times.numbered_seconds
+        self.end_column = find_end_column(layout) if self._has_starts else None
+        # Its own parser, so that an end at 24:00 is not taken for a start.
+        self._length_parser = TimestampParser(table, times.timestamp, options, RawReadings())
 
     @property
     def unconfirmed_zone(self) -> str | None:
@@ -57,6 +63,15 @@ class RowTimeParser:
         if self._utc_offset is not None:
             seconds, clocks[:] = seconds - self._utc_offset * is_local, Clock.UTC
         return seconds, clocks
+
+    def parse_stated_lengths(self, chunk: Chunk) -> NDArray[np.int64] | None:
+        if not self._has_starts:
+            return None
+        starts = chunk[self._times.timestamp]
+        if self._times.time_of_day is not None:
+            starts = _join_date_and_time(starts, chunk[self._times.time_of_day])
+        ends = None if self.end_column is None else chunk[self.end_column]
+        return parse_lengths(self._length_parser, starts, ends)
 
     def parse_rounding_errors(self, chunk: Chunk) -> NDArray[np.int8]:
         """Return the centiseconds by which each row's time exceeds the result of `parse_chunk`."""

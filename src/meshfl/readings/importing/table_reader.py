@@ -9,10 +9,15 @@ import pyarrow.compute as compute
 from numpy.typing import NDArray
 
 from meshfl.readings.cells import NO_TIMESTAMP, check_present, encode_text, parse_text
+from meshfl.readings.files import group_indexes
 from meshfl.readings.importing.code_columns import CodeColumn, may_hold_codes
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.damaged_rows import scan_table
 from meshfl.readings.importing.headers import open_export
+from meshfl.readings.importing.interleaved_meters import (
+    check_interleaved_meters,
+    list_meter_candidates,
+)
 from meshfl.readings.importing.layouts import detect_layout
 from meshfl.readings.importing.numbers import NumberParser
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
@@ -58,6 +63,7 @@ class TableReader:
         self._keys: dict[tuple[str, ...], list[SeriesKey]] = {}
         # The sheet's name and the footers.
         self._remarks = {export.sheet_name: None}
+        self._meter_candidates = list_meter_candidates(layout)
         self._code_columns = {
             index: CodeColumn(table.names[index])
             for index, cells in layout.descriptors.items()
@@ -81,7 +87,8 @@ class TableReader:
             repr(self._table.names[index]) for index in layout.list_unused_numeric_columns()
         ]:
             self._readings.add_finding(f"columns of numbers that are not load: {', '.join(names)}")
-        columns = sorted({*columns, *self._code_columns})
+        extra_columns = {*self._code_columns, *self._meter_candidates, self._times.end_column}
+        columns = sorted({*columns, *(index for index in extra_columns if index is not None)})
         for arrays in self._table.read_chunks(columns):
             chunk: Chunk = dict(zip(columns, arrays, strict=True))
             chunk[None] = pa.repeat("", len(arrays[0]))
@@ -130,6 +137,17 @@ class TableReader:
         keys, key_indexes = self._index_series(texts, rows, len(is_blank))
         for index, column in self._code_columns.items():
             column.add_rows(chunk[index].take(rows), keys, key_indexes[:, 0], values[rows])
+        # The first chunk shows it.
+        while self._meter_candidates:
+            index = self._meter_candidates.pop()
+            cells = chunk[index].take(rows)
+            check_interleaved_meters(self._table.names[index], cells, seconds[rows], self._refusals)
+        if (lengths := self._times.parse_stated_lengths(chunk)) is not None:
+            for first_index, group in group_indexes(key_indexes[:, 0]):
+                for key in keys[first_index : first_index + key_indexes.shape[1]]:
+                    self._readings.add_stated_lengths(
+                        key, seconds[rows[group]], lengths[rows[group]]
+                    )
         series = RawSeries(seconds[rows, None] + self._offsets, clocks[rows, None], values[rows])
         is_overflow = self._offsets >= DAY_SECONDS + (layout.times.label == IntervalLabel.END)
         if is_overflow.any():

@@ -30,8 +30,8 @@ _PERIOD_PATTERN = re.compile(
     r"(?:(.*?\d[:h]\d\d.{0,16}?)"
     r"(?:\s+(?:-|to|until|bis|à|au?|al|hasta|tot|till?)\s+|\s*[\u2013\u2014~/]\s*|-(?=\d+[./-]\d))"
     r"|(\d\d?[:h][\d:]+\s*(?:[ap]m)?)\s*-\s*)"
-    r".*?\d[:h]\d\d(?::\d\d(?:[.,]\d+)?)?(?:\s*[ap]\.?m\.?)?"
-    rf"(?:\s*\(?({_ZONE})\)?|.*)",
+    r"(?P<end>.*?\d[:h]\d\d(?::\d\d(?:[.,]\d+)?)?(?:\s*[ap]\.?m\.?)?)"
+    rf"(?:\s*\(?(?P<zone>{_ZONE})\)?|.*)",
     re.IGNORECASE,
 )
 # A word after the time, such as EST or (Europe/Rome), that the patterns above cannot apply.
@@ -65,10 +65,16 @@ def strip_period_end(text: str) -> str:
     match = _PERIOD_PATTERN.fullmatch(text[:120])
     if not match:
         return text
-    start, zone = match[1] or match[2], match[3]
+    start, zone = match[1] or match[2], match["zone"]
     # A zone after the end also applies to a start that has none.
     has_zone = re.search(rf"{_TIME}\s*({_ZONE})$", start.strip().lower())
     return f"{start} {zone}" if zone and not has_zone else start
+
+
+def find_period_end(text: str) -> str:
+    """Return the end of a period such as "2025-01-31 08:00 to 09:00", or else an empty string."""
+    match = _PERIOD_PATTERN.fullmatch(text[:120])
+    return f"{match['end']} {match['zone'] or ''}".strip() if match else ""
 
 
 def has_time_of_day(text: str) -> bool:
