@@ -112,6 +112,26 @@ def test_a_learner_that_has_served_a_newer_version_serves_no_older_head(monkeypa
         assert served.model_hash == fleet.head.model_hash if is_frozen else served is None
 
 
+def test_a_mover_keeps_no_other_learner_from_serving_the_head(monkeypatch):
+    fleet = LockedFleet(monkeypatch, is_frozen=False)
+    (mover, restarted), own_signature = NEWCOMERS[:2], fleet.signatures[NEWCOMERS[0]]
+    fleet.signatures[mover] = None
+    with fleet.start_simulation() as simulation:
+        fleet.signatures[mover] = own_signature
+        fleet.report_changes([mover])
+        simulation.run_for(5)
+        assert fleet.get_entry().learner_floor > fleet.head.version
+        set_running(simulation, [mover, restarted], False)
+        fleet.signatures.append(own_signature)
+        enrolled = simulation.enroll_device(0)
+        simulation.run_for(1)
+        set_running(simulation, [mover, restarted], True)
+        simulation.run_for(8)
+        assert fleet.list_learners() == [*NEWCOMERS, enrolled]
+        served = fleet.list_served_versions([mover, restarted, enrolled])
+        assert served == [None, fleet.head, fleet.head]
+
+
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_a_learner_leaves_and_trains_in_another_cluster(monkeypatch, is_frozen):
     fleet = LockedFleet(monkeypatch, is_frozen)

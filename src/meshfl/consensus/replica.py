@@ -147,7 +147,7 @@ class ReplicaCore(Acceptor):
             return NOTHING
         self.cluster_id, self.version_floor = cluster_id, self.head.number
         if cluster_id and (label := self.head.get_learner_label(self.index)) is not None:
-            self.version_floor = self.head.record.clusters[label].learner_floor
+            self.version_floor = self.head.get_learner_floor(self.index, label)
         self._apply_seal()
         self.is_durable, self._submitted = False, None
         return WRITE

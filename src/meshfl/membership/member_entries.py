@@ -16,7 +16,9 @@ from meshfl.membership.table_updates import group_by_label, select_unlabeled, up
 from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, SELF_ASSIGNED, UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import ClusterEntry, Epoch
+from meshfl.protocol.records import ClusterEntry, Epoch, Version
+
+EXEMPT_LEARNER_LEVEL = 2
 
 
 class Attendance(NamedTuple):
@@ -159,6 +161,29 @@ def set_learners(entry: ClusterEntry, learners: AbstractBitMap, head: Epoch) -> 
     has_mover = any(head.get_label(index) != UNCOUNTED for index in added)
     floor = head.number if has_mover else entry.learner_floor if learners else 0
     return replace(entry, learners=encode_indexes(learners), learner_floor=floor)
+
+
+def select_exempt_learners(head: Epoch, entries: Sequence[ClusterEntry]) -> bytes:
+    """Return EpochRecord.exempt_learners for the epoch with `entries`, which follows `head`.
+
+    A mover raises the floor of its new cluster, which is no bound on the other learners' versions.
+    """
+    if head.record.level < EXEMPT_LEARNER_LEVEL:
+        return b""
+
+    def may_serve_head(index: int, version: Version) -> bool:
+        label = head.get_learner_label(index)
+        if label is not None and label == head.cluster_indexes.get(version.cluster_id):
+            return head.get_learner_floor(index, label) <= version.version
+        return head.get_label(index) == UNCOUNTED
+
+    return encode_indexes(
+        index
+        for entry in entries
+        if entry.learner_floor > entry.head.version
+        for index in decode_indexes(entry.learners)
+        if may_serve_head(index, entry.head)
+    )
 
 
 def count_serving_members(epoch: Epoch) -> list[int]:
