@@ -37,7 +37,7 @@ def test_the_guard_removes_most_of_the_harm_of_false_updates(monkeypatch):
     model = train_model(workload, DEVICES, 3)
     for step_number in range(1, 9):
         model = build_successor(workload, model, step_number, np.negative)
-    cases = [(row / row.mean(), stop) for row in loads for stop in range(15 * 96, 16 * 96, 37)]
+    cases = [(row / row.mean(), stop) for row in loads for stop in range(15 * 96, 16 * 96, 5)]
     workload = create_workload(create_buffer([row[:stop] for row, stop in cases]))
 
     def measure_error(version):
