@@ -46,7 +46,7 @@ but the first search that finished ran after they were wired into the device, an
 | 3 | 1 | 24,553 | None |
 | 3 | 2 | 32,473 | None |
 
-It finds each of the 7 bugs in `verification/unsafe_holders.py`. It checks safety only, and missed two faults of liveness that `tests/rounds/test_skipped_commits.py` found:
+[Acknowledged saves](acknowledged-saves.md) has the later runs. It finds each of the 7 bugs in `verification/unsafe_holders.py`. It checks safety only, and missed two faults of liveness that `tests/rounds/test_skipped_commits.py` found:
 
 - A holder saved an ended cluster's last version, and kept its other candidates of that round for good.
 - The only holder of a round never asked for the next one, since the record already counted its round as lost.

@@ -4,13 +4,15 @@ Each invariant concerns one disk, so one node stands for all holders. The other 
 environment: they commit any record, and supply any committed version. No replica reports, so the
 records list all earlier rounds as missing, and a round's successor may decide its candidates.
 
-The node may store either of two models as a candidate on its head, write, fail a write, crash,
-commit any later epoch of the log (skipping those between), and pull any committed version. An epoch
-may commit either model, commit none, or end the cluster. It may name the node only if the node has
-reported that candidate as durable. A recovery may end the log without its last epoch.
+The node may store either of two models as a candidate on its head, accept a record, write, fail a
+write, crash, commit any later epoch of the log (skipping those between), and pull any committed
+version. An epoch may commit either model, commit none, or end the cluster. It may name the node
+only if the node has reported that candidate as durable. A recovery may end the log without its last
+epoch.
 
 A violation is a named holder whose disk has the version neither as saved nor as a candidate, a
-saved version that the log does not have, or a candidate that survives the commit of its epoch.
+saved version that the log does not have, a candidate that survives the commit of its epoch or a
+successor of its accepted record, or an acknowledgment of a version that the disk lacks.
 
 python verification/holder_search.py [--epochs N]
 """
@@ -23,6 +25,7 @@ from typing import NamedTuple
 from meshfl.archive import layout
 from meshfl.archive.node_archive import NodeArchive
 from meshfl.archive.replica_plan import ChainInputs, plan_chains
+from meshfl.archive.save_ledger import ACKNOWLEDGMENT_LEVEL
 from meshfl.archive.wire.messages import ArchivedVersion
 from meshfl.archive.wire.reports import VersionHolder
 from meshfl.archive.wire.round_coverage import list_final_rounds
@@ -43,6 +46,8 @@ class State(NamedTuple):
     rows: frozenset = frozenset()
     # The candidates for the next epoch that the node has reported as durable.
     reported: frozenset = frozenset()
+    # The node has acknowledged a version that its disk lacks.
+    has_false_ack: bool = False
 
 
 @cache
@@ -59,7 +64,10 @@ def build_next_version(parent, version=None, is_named=False, has_ended=False, ga
         range(4),
         clusters=clusters,
         parent=parent if gap == 1 else None,
+        # Two proposals differ in their nonce.
+        nonce=int.from_bytes(version.model_hash[:4]) + is_named if version else int(has_ended),
         final_rounds=final_rounds,
+        level=ACKNOWLEDGMENT_LEVEL,
         chains=plan_chains(parent, clusters, final_rounds, holders, ChainInputs()),
     )
 
@@ -85,6 +93,9 @@ def run_inputs(rows, inputs):
             archive.add_candidate(base, version, MODELS[version.model_hash], DEVICE_ID)
         elif kind == "commit":
             archive.add_commit(DurableState(*arguments), keeps_all=False)
+        elif kind == "accept":
+            base, proposal = arguments
+            archive.add_commit(DurableState(base, accepted=proposal), keeps_all=False)
         else:
             version, holders, epoch = arguments
             model = MODELS[version.model_hash].data
@@ -131,12 +142,16 @@ class Search:
         head_index = state.head_index if head_index is None else head_index
         head, (store, archive) = state.log[head_index], run_inputs(state.rows, inputs)
         durable = filter(archive.is_candidate_durable, list_next_versions(state.log[-1]))
-        yield state._replace(reported=state.reported.union(durable))
+        saved_rounds = {stored.version.round for stored in layout.list_versions(store)}
+        has_false_ack = any(ack.round not in saved_rounds for ack in archive.list_acks(head))
+        yield state._replace(reported=state.reported.union(durable), has_false_ack=has_false_ack)
         store.write_batch(archive.take_rows())
         yield state._replace(head_index=head_index, rows=frozenset(store.take_snapshot().items()))
         if len(inputs) == self.input_count:
             return
         steps = [(("validate", head, v), head_index) for v in list_next_versions(head)]
+        for version in filter(archive.is_candidate_durable, list_next_versions(head)):
+            steps.append((("accept", head, build_next_version(head, version, True)), head_index))
         steps += [(("commit", state.log[i]), i) for i in range(head_index, len(state.log))]
         for version, holders in list_committed_versions(state.log).items():
             steps.append((("pull", version, holders, head), head_index))
@@ -147,6 +162,8 @@ class Search:
         store, committed = MemoryStore(dict(state.rows)), list_committed_versions(state.log)
         saved = {stored.version for stored in layout.list_versions(store)}
         candidates = {c.version: c.model for c in layout.list_candidates(store)}
+        if state.has_false_ack:
+            return "false acknowledgment"
         if saved - committed.keys():
             return "uncommitted version"
         for version in (v for v, holders in committed.items() if DEVICE_ID in holders):
@@ -155,6 +172,14 @@ class Search:
                 return "lost version"
             self.outcome_counts["saved" if version in saved else "undecided"] += 1
         is_leaked = any(v.version == state.log[state.head_index].number for v in candidates)
+        head = state.log[state.head_index]
+        ancestors = state.log[: state.head_index] if head.number < RECOVERY_GAP else ()
+        branches = {(epoch.number, epoch.branch_id) for epoch in ancestors}
+        is_leaked |= any(
+            (candidate.version.version, record.branch_id) in branches
+            for candidate in layout.list_candidates(store)
+            for record in candidate.records
+        )
         return "leaked candidate" if is_leaked else None
 
 

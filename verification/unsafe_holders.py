@@ -71,3 +71,21 @@ def commit_by_round_number():
 
 def keep_rejected_candidates():
     return _replace_outcome(Outcome.REJECTED, Outcome.UNDECIDED)
+
+
+def commit_any_accepted_record():
+    """A later epoch counts as proof of an accepted record, without its lineage."""
+
+    def find_record(candidate, number, lineage):
+        is_later = candidate.records and number > candidate.version.version
+        return candidate.records[-1] if is_later else None
+
+    return patch.object(node_archive, "find_ancestor", find_record)
+
+
+def ignore_accepted_records():
+    return patch.object(node_archive, "find_ancestor", lambda *_: None)
+
+
+def acknowledge_before_fsync():
+    return patch.object(node_archive.layout, "build_version_key", lambda number, cluster_id: b"")

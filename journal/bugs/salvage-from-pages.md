@@ -18,3 +18,5 @@ page, and in every frame of a log, also with outdated rows on free pages. `tests
 
 **Left.** If a whole frame of a log is destroyed, nothing says which page it held. Salvage then keeps a row that either
 the table or the index lists, so rows that this one commit deleted can return, and those that it changed keep their earlier value.
+The newer value exists nowhere else. A rule that trusts the index about a deleted key was rejected: after SQLite has moved keys from an intact page into the destroyed one,
+the index looks the same, and intact rows would be dropped. The node now logs "post the recent readings again" in this case. `test_a_destroyed_frame_revives_no_row` is an expected failure.

@@ -4,6 +4,7 @@ import shutil
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from meshfl import api
 from meshfl.admin.recovered_models import select_source
@@ -13,13 +14,27 @@ from meshfl.archive.layout import (
     NAMED_PREFIX,
     SAVED_PREFIX,
     build_version_name,
+    encode_states,
+    list_blobs,
     read_model,
     read_newest_epoch,
 )
+from meshfl.archive.node_archive import NodeArchive
 from meshfl.errors import MeshflError
 from meshfl.node.storage.export import open_snapshot
+from meshfl.protocol import levels
+from meshfl.protocol.durable import DurableState
+from meshfl.protocol.levels import UnsupportedLevelError
 from meshfl.protocol.policy import Policy
-from meshfl.protocol.records import NO_EPOCH, ClusterEntry, Version, build_epoch, compute_hash
+from meshfl.protocol.records import (
+    NO_EPOCH,
+    Chain,
+    ClusterEntry,
+    Version,
+    build_epoch,
+    compute_hash,
+    open_model,
+)
 from meshfl.storage.data_directory import STATE_FILE, read_identity
 from meshfl.storage.store import SqliteStore
 from tests.support.commands import run_command, run_json
@@ -400,3 +415,38 @@ def test_a_cluster_begins_at_a_model_from_before_a_generation_without_disks(
         Survivor("node-1", tmp_path, False, {}, NO_EPOCH, {"c2": (7, b"older")}, {}, [], {}),
     ]
     assert select_source(head, policy, survivors, [], {}) == expected
+
+
+@pytest.mark.parametrize("later_count", [0, 2])
+def test_a_recovery_saves_a_candidate_that_another_disk_proves(create_fleet, later_count):
+    fleet = create_fleet(6, 2)
+    fleet.start_all()
+    fleet.kill_nodes(0, 1)
+    paths = [fleet.get_directory(node) / "data" / STATE_FILE for node in range(2)]
+    with SqliteStore(paths[0]) as holder_store, SqliteStore(paths[1]) as other_store:
+        base = max(map(read_newest_epoch, (holder_store, other_store)), key=lambda e: e.number)
+        epochs, model = [base], open_model(b"only a candidate")
+        for _ in range(1 + later_count):
+            parent, [entry] = epochs[-1], epochs[-1].record.clusters
+            model_hash = model.hash if parent is base else b"lost"
+            head = entry.head.build_next_version(parent.number + 1, model_hash)
+            parts = parent.roster, parent.partition, (replace(entry, head=head),), parent
+            chains, table = (Chain("c1", ("holder", "b", "c")),), parent.member_table
+            epochs.append(build_epoch(head.version, *parts, member_table=table, chains=chains))
+        version, archive = epochs[1].get_head("c1"), NodeArchive(holder_store, 0, "holder")
+        archive.add_candidate(base, version, model, "holder")
+        archive.add_commit(DurableState(base, accepted=epochs[1]), keeps_all=False)
+        holder_store.write_batch(archive.take_rows())
+        state = DurableState(epochs[-1], is_empty=False)
+        other_store.write_batch(encode_states(1 << 32, {state: [5]}) | list_blobs(state, ()))
+    [cluster] = run_json("recover", "--state", fleet.state)["clusters"]
+    [saved] = run_json("export", "--data-dir", paths[0].parent, "--version", version.version)
+    assert saved["model_hash"] == model.hash.hex()
+    assert later_count or cluster["source_version"] == version.version
+
+
+def test_a_recovery_refuses_a_disk_of_a_later_level(create_fleet, monkeypatch):
+    fleet = create_fleet(6, 1)
+    monkeypatch.setattr(levels, "MAX_LEVEL", levels.MAX_LEVEL - 1)
+    with pytest.raises(UnsupportedLevelError):
+        run_command("recover", "--state", fleet.state)

@@ -22,6 +22,9 @@ def test_no_state_has_a_violation():
         (unsafe_holders.commit_any_candidate, "uncommitted version"),
         (unsafe_holders.commit_by_round_number, "uncommitted version"),
         (unsafe_holders.keep_rejected_candidates, "leaked candidate"),
+        (unsafe_holders.commit_any_accepted_record, "uncommitted version"),
+        (unsafe_holders.ignore_accepted_records, "leaked candidate"),
+        (unsafe_holders.acknowledge_before_fsync, "false acknowledgment"),
     ],
 )
 def test_a_seeded_bug_is_found(seed_bug, expected):

@@ -74,3 +74,11 @@ def test_a_repaired_store_keeps_the_versions_of_its_chain(tmp_path, first_index)
         commit_states(stores.state, map(DurableState, heads[first_index:]))
         assert [s.version.version for s in layout.list_versions(stores.state)] == [2, 3, 4, 5, 6]
         assert stores.state.read_value(b"host/salvaged") is None
+
+
+def test_a_repair_skips_an_undecodable_state(tmp_path):
+    with open_directory(tmp_path, IDENTITY) as stores:
+        commit_states(stores.state, OWN_STATES)
+        stores.state.write_batch({layout.build_state_key(99): b"no state"})
+    with open_directory(tmp_path, IDENTITY) as stores:
+        assert len(layout.list_versions(stores.state)) == 5

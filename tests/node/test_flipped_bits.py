@@ -157,6 +157,37 @@ def test_a_flipped_bit_in_a_log_outdates_at_most_the_row_that_holds_it(tmp_path,
         assert len(dict(kept_rows.items() ^ rows.items())) <= max_changed_count, (offset, bit)
 
 
+def list_rows_after_destroyed_frames(tmp_path):
+    """Return the rows after a commit with a change and a deletion, per destroyed frame of it."""
+    (directory := tmp_path / "live").mkdir()
+    with SqliteStore(directory / READINGS_FILE) as store:
+        store.start_counting_commits()
+        store.write_batch({b"row/%d" % number: b"old" * 300 for number in range(40)})
+        first_offsets = list_frame_offsets((directory / LOG_NAME).read_bytes())
+        store.write_batch({b"row/1": b"new" * 300, b"row/20": None})
+        offsets = list_frame_offsets((directory / LOG_NAME).read_bytes())[len(first_offsets) :]
+        store.write_batch({b"other": b""})
+        files = read_files(directory)
+    for offset in offsets:
+        directory = restore_files(tmp_path / "damaged", files)
+        with (directory / LOG_NAME).open("r+b") as log:
+            log.seek(offset)
+            log.write(b"\xff" * FRAME_BYTES)
+        yield read_and_write_store(directory)
+
+
+def test_a_destroyed_frame_asks_for_the_recent_readings(tmp_path, caplog):
+    for _ in list_rows_after_destroyed_frames(tmp_path):
+        assert "post the recent readings again" in caplog.text
+        caplog.clear()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing names the frame's rows")
+def test_a_destroyed_frame_revives_no_row(tmp_path):
+    for rows in list_rows_after_destroyed_frames(tmp_path):
+        assert b"row/20" not in rows and rows.get(b"row/1") != b"old" * 300
+
+
 @pytest.mark.parametrize(
     "block",
     [b"\xff" * 4096, b"\x0f" * 4096, random.Random(5).randbytes(4096)],

@@ -18,7 +18,7 @@ def test_backup_of_a_running_node_restores_its_readings_and_versions(create_flee
     fleet.start_all()
     client, device_id = fleet.get_client(0), fleet.get_device_id(0)
     timestamp = post_next_reading(client, device_id)
-    versions = client.list_versions()
+    versions = wait_until(client.list_versions)
     command = ["backup", fleet.get_entry(0).config, "--output", tmp_path / "backup"]
     assert run_command(*command).exit_code == 0
     assert (tmp_path / "backup").stat().st_mode & 0o077 == 0
@@ -33,7 +33,6 @@ def test_backup_of_a_running_node_restores_its_readings_and_versions(create_flee
     fleet.start_node(0)
     fleet.wait_for_new_version(0, 1, 2)
     assert client.get_forecast(device_id).origin == timestamp
-    assert versions
     assert all(client.get_model(version.model_hash) for version in versions)
     fleet.check_histories()
 

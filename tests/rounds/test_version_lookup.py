@@ -3,15 +3,18 @@
 from random import Random
 
 import pytest
+from pyroaring import BitMap
 
 from meshfl.archive.wire.messages import (
     MAX_LISTED_COUNT,
     MAX_VERSION,
     QUERY_TIMEOUT_SECONDS,
+    HolderRoute,
     VersionQuery,
 )
 from meshfl.faults.actions import NodeConditions, SetConditions, SetCuts, StartNode, StopNode
 from meshfl.protocol.history import Save
+from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
 from tests.rounds.support import find_nodes, list_events, run_to_round, run_until_ready
@@ -110,3 +113,25 @@ def test_a_listing_has_a_former_cluster_whose_other_witnesses_are_dead(device_co
         simulation.apply_action(StartNode(last_node))
         assert simulation.run_until(lambda: results, QUERY_TIMEOUT_SECONDS)
     assert {archived.key for archived in results[0]} >= expected
+
+
+@pytest.mark.parametrize("has_holders", [False, True])
+def test_a_search_corrects_a_stale_route(has_holders):
+    with start_simulation(LightFleet(24, 24, 1, round_interval_seconds=900)) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        devices = {n: host.find_current_device() for n, host in simulation.get_hosts().items()}
+        node, child = next(
+            (node, child)
+            for node, device in devices.items()
+            for child in device.waves.children
+            if (child in device.keeper.routes.by_child) == has_holders
+        )
+        routes = devices[node].keeper.routes
+        # A delayed route names a holder that has since stopped.
+        stale_holders = BitMap([*routes.by_child.get(child, ()), 99])
+        wake_node(simulation, node)
+        routes.handle_route(child, HolderRoute(encode_indexes(stale_holders)))
+        wake_node(simulation, node)
+        simulation.run_for(1)
+        assert find_keys(simulation, 0, LISTING) == list_saved_keys(simulation)

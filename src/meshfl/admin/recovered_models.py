@@ -169,7 +169,7 @@ def _is_saved(survivors: Sequence[Survivor], cluster_id: str, model_hash: bytes)
 
 def _find_head(survivors: Sequence[Survivor], head: Version) -> Source | None:
     for _, store in open_state_stores(survivors if head.model_hash else ()):
-        if model := layout.read_model(store, head.model_hash):
+        if model := layout.read_candidate_model(store, head.model_hash):
             return head.version, model
     return None
 

@@ -11,11 +11,13 @@ from pathlib import Path
 from msgspec import json, msgpack
 from pyroaring import BitMap
 
-from meshfl.admin.registry import OperatorState, Registry
+from meshfl.admin.registry import OperatorState, Registry, SourceEpoch
 from meshfl.admin.replay import add_current_revocations, adopt_changes
 from meshfl.archive import layout
 from meshfl.archive.chain_index import build_final_round_rows, read_final_rounds
-from meshfl.errors import InputError, StorageError
+from meshfl.archive.holder_rule import find_ancestor
+from meshfl.archive.wire.messages import ArchivedVersion
+from meshfl.errors import CorruptStoreError, InputError
 from meshfl.node.branch_revocations import BranchRevocation, list_discarded_revocations
 from meshfl.node.changes import get_term, list_chain_hashes
 from meshfl.node.config import DATA_DIRECTORY
@@ -145,7 +147,7 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
     if (path / STATE_FILE).is_file():
         with open_snapshot(path) as store:
             # A damaged store can still supply models.
-            with suppress(StorageError):
+            with suppress(CorruptStoreError):
                 epoch = layout.read_newest_epoch(store)
                 rivals, members = read_rivals(store), read_members(store)
             models = read_newest_models(store, epoch)
@@ -302,12 +304,30 @@ def convert_directory(
             batch = retire_protocol_state(store, (previous or identity).fleet_id)
             if file_name == STATE_FILE:
                 batch |= build_final_round_rows(find_unlisted_rounds(survivor, store, epoch))
+                for source in (g.source for g in registry.generations if g.source):
+                    if previous is not None and source.fleet_id == previous.fleet_id:
+                        batch |= promote_candidates(store, source)
                 batch |= build_replacement_batch(store, signed_changes)
                 batch |= build_revocation_rows(registry.branch_revocations.values())
                 if (stored := read_stored_changes(store)) != signed_changes[: len(stored)]:
                     discarded = list_discarded_revocations(stored, signed_changes)
                     batch |= build_revocation_rows(discarded)
             store.write_batch(batch | rows)
+
+
+def promote_candidates(store: Store, source: SourceEpoch) -> dict[bytes, bytes | None]:
+    """Return the batch that saves the candidates whose commit `source` proves.
+
+    The next generation lacks the lineage of `source`, and so could not decide them.
+    """
+    batch: dict[bytes, bytes | None] = {}
+    for candidate in layout.list_candidates(store):
+        version = candidate.version
+        record = find_ancestor(candidate, source.number, source.lineage)
+        if record and (model := layout.read_candidate_model(store, version.model_hash)):
+            archived = ArchivedVersion(version, record.holders, record.validation_loss, model)
+            batch |= {**layout.encode_version(archived), layout.build_candidate_key(version): None}
+    return batch
 
 
 def find_unlisted_rounds(survivor: Survivor, store: Store, first_epoch: Epoch) -> dict[str, int]:

@@ -7,7 +7,7 @@ The root therefore still expects it for a settling time, during which a search r
 
 import math
 
-from pyroaring import BitMap, FrozenBitMap
+from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
 from meshfl.archive.wire.messages import HolderRoute
 from meshfl.protocol.effects import Port
@@ -48,9 +48,23 @@ class HolderRoutes:
         self._root_time = -math.inf
         self._loss_times: dict[int, float] | None = None
 
-    def handle_route(self, child: int, route: HolderRoute) -> None:
-        self.by_child[child] = decode_indexes(route.holders)
-        self.update_routes()
+    def handle_route(self, source: int, route: HolderRoute) -> None:
+        """From the parent, `route` is what it knows of this subtree; see check_route."""
+        holders = decode_indexes(route.holders)
+        if source != self._tree.parent or source in self._tree.children:
+            self.by_child[source] = holders
+            self.update_routes()
+        elif holders != self._holders:
+            self._send_route(source, self._holders)
+
+    def check_route(self, child: int, reported: AbstractBitMap) -> None:
+        """Ask `child` to correct its route, if its reply to a search has omitted a holder.
+
+        A lost or reordered HolderRoute would otherwise keep every later search incomplete.
+        """
+        known = self.by_child.get(child, _NO_HOLDERS)
+        if child in self._tree.children and known - reported - self._port.get_revoked_devices():
+            self._send_route(child, known)
 
     def handle_parent_change(self) -> None:
         self._informed_parent = NO_DEVICE
@@ -81,10 +95,7 @@ class HolderRoutes:
         known = previous if tree.parent == self._informed_parent else _NO_HOLDERS
         self._informed_parent = tree.parent
         if holders != known and tree.parent != NO_DEVICE:
-            # The shorter encoding takes 0.3 ms for 500 holders, at each hop of each repair.
-            is_compact = self._port.has_field_links
-            encoded = encode_indexes(holders) if is_compact else holders.serialize()
-            self._port.send(tree.parent, HolderRoute(encoded))
+            self._send_route(tree.parent, holders)
 
     def list_expected_holders(self) -> BitMap:
         expected = BitMap(self._holders)
@@ -94,6 +105,11 @@ class HolderRoutes:
 
     def is_settled_root(self) -> bool:
         return self._tree.is_root and self._is_settled(self._root_time)
+
+    def _send_route(self, neighbor: int, holders: FrozenBitMap) -> None:
+        # The shorter encoding takes 0.3 ms for 500 holders, at each hop of each repair.
+        encoded = encode_indexes(holders) if self._port.has_field_links else holders.serialize()
+        self._port.send(neighbor, HolderRoute(encoded))
 
     def _list_recent_losses(self) -> dict[int, float]:
         losses = (self._loss_times or {}).items()

@@ -15,6 +15,7 @@ from msgspec import Struct
 from pyroaring import BitMap
 
 from meshfl.archive.wire.round_coverage import decode_rounds
+from meshfl.protocol.lineage import Lineage
 from meshfl.protocol.records import Epoch, Version
 
 
@@ -63,14 +64,14 @@ def judge_by_epoch(candidate: Candidate, epoch: Epoch) -> Outcome:
     return Outcome.REJECTED if is_next_record else Outcome.UNDECIDED
 
 
-def find_ancestor(candidate: Candidate, epoch: Epoch) -> AcceptedRecord | None:
-    """Return the record of `candidate` that the committed `epoch` descends from, if any.
+def find_ancestor(candidate: Candidate, number: int, lineage: Lineage) -> AcceptedRecord | None:
+    """Return the record of `candidate` that is the committed record `number`, or its ancestor.
 
     None proves no rejection: a record that the node never accepted may have the same version.
     """
-    if not candidate.records or epoch.number <= candidate.version.version:
+    if not candidate.records or number < candidate.version.version:
         return None
-    branch_id = epoch.record.lineage.find_branch_id(candidate.version.version)
+    branch_id = lineage.find_branch_id(candidate.version.version)
     return next((r for r in candidate.records if branch_id and r.branch_id == branch_id), None)
 
 

@@ -20,6 +20,7 @@ host/index/...              see meshfl.archive.chain_index
 
 import sys
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import cache
 
 import msgspec
@@ -38,6 +39,7 @@ from meshfl.protocol.records import (
     Epoch,
     Model,
     Version,
+    compute_hash,
     decode_epoch,
     decode_epoch_record,
     open_model,
@@ -183,10 +185,16 @@ def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
 
 def list_intact_heads(rows: Mapping[bytes, bytes]) -> Iterator[tuple[bytes, bytes | None]]:
     """Yield the encoded head and rival of each state in a damaged store, oldest first."""
+
+    def read_record(epoch_hash: bytes) -> bytes | None:
+        encoded = rows.get(PART_PREFIX + epoch_hash, b"")
+        return encoded if compute_hash(encoded) == epoch_hash else None
+
     for key in sorted(key for key in rows if key.startswith(STATE_PREFIX)):
-        for row in msgpack.decode(rows[key], type=list[_StateRow]):
-            if encoded_head := rows.get(PART_PREFIX + row.head_hash):
-                yield encoded_head, row.rival_hash and rows.get(PART_PREFIX + row.rival_hash)
+        with suppress(msgspec.DecodeError):
+            for row in msgpack.decode(rows[key], type=list[_StateRow]):
+                if encoded_head := read_record(row.head_hash):
+                    yield encoded_head, row.rival_hash and read_record(row.rival_hash)
 
 
 def read_model(store: Store, model_hash: bytes) -> bytes | None:
@@ -197,6 +205,14 @@ def read_model(store: Store, model_hash: bytes) -> bytes | None:
 def list_candidates(store: Store) -> list[Candidate]:
     rows = store.scan_prefix(_CANDIDATE_PREFIX)
     return [msgpack.decode(value, type=Candidate) for _, value in rows]
+
+
+def read_candidate_model(store: Store, model_hash: bytes) -> bytes | None:
+    """Like read_model, but also search the candidates. A hash names a model in any outcome."""
+    if model := read_model(store, model_hash):
+        return model
+    models = (c.model for c in list_candidates(store) if c.version.model_hash == model_hash)
+    return next(filter(None, models), None)
 
 
 def build_candidate_key(version: Version) -> bytes:

@@ -113,7 +113,7 @@ class NodeArchive:
                 if is_holder or keeps_all or version.cluster_id in replicated_ids:
                     self._save_head(epoch, version, self._get_candidate_model(candidate))
             elif outcome is Outcome.UNDECIDED:
-                if (record := find_ancestor(candidate, epoch)) is None:
+                if (record := find_ancestor(candidate, epoch.number, epoch.record.lineage)) is None:
                     continue
                 model, loss = self._get_candidate_model(candidate), record.validation_loss
                 self.add_versions([ArchivedVersion(version, record.holders, loss, model)])

@@ -75,6 +75,9 @@ class ArchiveSearch:
         search = self._searches.get(reply.nonce)
         if search is not None and source in search.pending:
             search.pending.remove(source)
+            if isinstance(search.request, VersionQuery) and source in self._routes.by_child:
+                reported = decode_indexes(reply.reached) | decode_indexes(reply.missed)
+                self._routes.check_route(source, reported)
             search.reply = _merge_replies(search.request, search.reply, reply)
             self._finish_if_complete(reply.nonce)
 

@@ -267,3 +267,5 @@ def _replace_corrupt_store(path: Path, rows: SalvagedRows) -> None:
         "kept %d rows of %s, but not %d that its index lists; the original is in %s",
         *(len(keys), path, rows.lost_row_count, directory),
     )
+    if rows.may_be_outdated and path.name == READINGS_FILE:
+        logger.error("%s may lack changes of a recent commit; post the recent readings again", path)

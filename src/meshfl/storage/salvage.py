@@ -72,6 +72,8 @@ class SalvagedRows(Mapping[bytes, bytes]):
         self._path = path
         self._locations: dict[bytes, _Location] = {}
         log, damage = read_log(path), find_log_damage(path)
+        # A damaged frame may have held the only copy of a row's newest value, or of its deletion.
+        self.may_be_outdated = bool(damage and not all(f.is_intact for f in damage.frames))
         if damage is None:
             readable_frames = log.frames[: log.list_commit_ends()[-1]]
             variants = [_Variant(file, ((-1, frame) for frame in readable_frames))]

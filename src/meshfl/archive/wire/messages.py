@@ -78,7 +78,10 @@ class SearchReply(WireStruct, frozen=True, tag=43):
 
 
 class HolderRoute(WireStruct, frozen=True, tag=74):
-    """Tells the parent the owners of archives in the sender's subtree, after each change."""
+    """Tells the parent the owners of archives in the sender's subtree, after each change.
+
+    A parent returns a route that it doubts.
+    """
 
     # For decode_indexes.
     holders: bytes

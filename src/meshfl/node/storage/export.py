@@ -12,6 +12,7 @@ from meshfl.archive.layout import (
     StoredVersion,
     list_candidates,
     list_versions,
+    read_candidate_model,
     read_model,
     read_newest_epoch,
 )
@@ -104,10 +105,8 @@ class VersionReader:
     def get_model(self, saved: SavedVersion) -> bytes:
         """Thread-safe."""
         model_hash = saved.model_hash
-        models = (c.model for c in self._candidates if c.version.model_hash.hex() == model_hash)
-        if (model := next(filter(None, models), None)) is None:
-            with self._read_lock:
-                model = read_model(self._store, bytes.fromhex(model_hash))
+        with self._read_lock:
+            model = read_candidate_model(self._store, bytes.fromhex(model_hash))
         if model is None or compute_hash(model).hex() != model_hash:
             raise StorageError(
                 f"model {model_hash} is missing or damaged here; "
