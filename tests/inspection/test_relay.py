@@ -1,5 +1,7 @@
 from types import SimpleNamespace
 
+import pytest
+
 from meshfl.inspection.attempts import QueryAttempts
 from meshfl.inspection.relay import BURST_COUNT, FIELD_LIMITS, MAX_PENDING_COUNT, QueryRelay
 from meshfl.inspection.reports import build_report
@@ -9,6 +11,8 @@ from meshfl.inspection.wire.messages import (
     InspectionReply,
     InspectionRequest,
     QueryFailure,
+    RegionRequest,
+    RegionResponse,
 )
 from meshfl.protocol.frames import MAX_PART_BYTES, decode_message, encode_message
 from meshfl.protocol.status import DeviceStatus
@@ -99,3 +103,17 @@ def test_a_long_reason_fits_the_schema_and_one_datagram():
     reply = InspectionReply(1 << 62, True, build_report("pole-1", status, b"", None))
     assert len(encode_message(reply)) <= MAX_PART_BYTES
     assert decode_message(encode_message(reply)) == reply
+
+
+@pytest.mark.parametrize(("majority_index", "expected_count"), [(0, 1), (1, 2), (None, 3)])
+def test_a_response_from_a_minority_side_starts_an_attempt_on_the_next_border_link(
+    majority_index, expected_count
+):
+    (port, relay), results = create_relay(), []
+    query = RegionRequest(("b",), "GET", "/v1/fleet", b"")
+    QueryAttempts(port, relay, iter(range(99)).__next__, query, results.append).start()
+    for index in range(expected_count):
+        assert not results and port.messages[-1][1].query.attempt_index == index
+        response = RegionResponse(200, True, b"", index == majority_index)
+        relay.handle_message(PARENT, InspectionReply(index, False, response))
+    assert results == [response]

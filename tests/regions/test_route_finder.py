@@ -8,6 +8,7 @@ import pytest
 from meshfl.client import routes
 from meshfl.client.node import NodeError
 from meshfl.client.routes import RouteFinder
+from meshfl.client.schema import BorderLookup
 
 RING = {"a": "bd", "b": "ac", "c": "bd", "d": "ac"}
 
@@ -16,6 +17,7 @@ RING = {"a": "bd", "b": "ac", "c": "bd", "d": "ac"}
 class RegionClient:
     dead_regions: set
     route: str = "a"
+    minority_routes: tuple = ()
 
     def enter_region(self, region):
         return replace(self, route=self.route + region)
@@ -30,9 +32,12 @@ class RegionClient:
 @pytest.fixture(autouse=True)
 def share_every_search_of_the_ring(monkeypatch):
     def list_adjacent_regions(client):
-        return None if client.dead_regions.intersection(client.route) else RING[client.route[-1]]
+        lookup = BorderLookup(
+            "found", None, list(RING[client.route[-1]]), client.route not in client.minority_routes
+        )
+        return None if client.dead_regions.intersection(client.route) else lookup
 
-    monkeypatch.setattr(routes, "_list_adjacent_regions", list_adjacent_regions)
+    monkeypatch.setattr(routes, "_query_adjacent_regions", list_adjacent_regions)
     monkeypatch.setattr(routes, "SHARED_SEARCH_SECONDS", float("inf"))
 
 
@@ -51,3 +56,13 @@ def test_a_request_that_fails_on_every_route_ends():
         raise NodeError(client.route, "refused")
 
     assert RouteFinder(RegionClient(set()), "a").send_request("c", refuse_request) is None
+
+
+@pytest.mark.parametrize(
+    ("minority_routes", "expected_route"), [(("ab", "abc", "abcb"), "adcb"), (("ab", "abcb"), "ab")]
+)
+def test_a_minority_side_answers_only_if_no_route_leads_to_the_majority(
+    minority_routes, expected_route
+):
+    finder = RouteFinder(RegionClient(set(), minority_routes=minority_routes), "a")
+    assert finder.send_request("b", RegionClient.get_route)[1] == expected_route

@@ -73,24 +73,33 @@ class RouteFinder:
 
 
 def _search_regions(gateway: NodeClient, own_region: str) -> Iterator[tuple[str, NodeClient]]:
-    """Yield each region that answers, with its client, the nearest first."""
+    """Yield each region that answers, with its client, the nearest first.
+
+    A route that ends on a minority side counts only once no other route to that region remains.
+    """
     reached: set[str] = set()
+    minority_clients: dict[str, NodeClient] = {}
     candidates = {own_region: [gateway]}
     while candidates:
         clients = {region: routes.pop(0) for region, routes in candidates.items()}
         with ThreadPoolExecutor(MAX_FORWARDED_COUNT) as executor:
-            results = list(executor.map(_list_adjacent_regions, clients.values()))
-        for (region, client), adjacent_regions in zip(clients.items(), results, strict=True):
-            if adjacent_regions is not None:
+            lookups = list(executor.map(_query_adjacent_regions, clients.values()))
+        for (region, client), lookup in zip(clients.items(), lookups, strict=True):
+            if lookup is None:
+                continue
+            if lookup.reaches_majority or region == own_region:
                 reached.add(region)
                 yield region, client
-                for adjacent in adjacent_regions:
-                    candidates.setdefault(adjacent, []).append(client.enter_region(adjacent))
+            elif minority_clients.setdefault(region, client) is not client:
+                continue
+            for adjacent in lookup.regions:
+                candidates.setdefault(adjacent, []).append(client.enter_region(adjacent))
         candidates = {r: left for r, left in candidates.items() if left and r not in reached}
+    yield from (pair for pair in minority_clients.items() if pair[0] not in reached)
 
 
-def _list_adjacent_regions(client: NodeClient) -> list[str] | None:
+def _query_adjacent_regions(client: NodeClient) -> BorderLookup | None:
     """Return None if the region does not answer. One without a proposer leads nowhere."""
     with suppress(NodeError):
-        return wait_for_lookup(client, client.poll_adjacent_regions).regions
+        return wait_for_lookup(client, client.poll_adjacent_regions)
     return None

@@ -102,6 +102,8 @@ class BorderLookup(Struct, frozen=True):
     status: LookupStatus
     reason: str | None = None
     regions: list[str] = []
+    # Whether the node that answers is in contact with over half of its region's voters.
+    reaches_majority: bool = True
 
 
 class Forecast(Struct, frozen=True):

@@ -17,14 +17,19 @@ from meshfl.inspection.wire.messages import (
     QueryFailure,
     QueryResult,
     RegionRequest,
+    RegionResponse,
     ResultCallback,
+    get_target_index,
 )
 from meshfl.protocol.effects import Port
+from meshfl.protocol.wire import NO_DEVICE
 
 # The root reports a lost relay only if no recount will replace that route; see meshfl.mesh.recount.
 MAX_LOST_RELAY_COUNT = 3
 # One attempt for each of the 3 devices that a root knows of a border, and one after their probes.
 MAX_LOST_BORDER_COUNT = 4
+# One attempt for each of those 3 devices, since one of them may be cut off from its region.
+MAX_MINORITY_COUNT = 3
 REFUSAL_RETRY_SECONDS = 1.0
 
 
@@ -44,6 +49,7 @@ class QueryAttempts:
         self._refusal_counts: Counter[str] = Counter()
         # That of the newest attempt that has ended.
         self._failure = QueryFailure("timeout")
+        self._minority_responses: list[RegionResponse] = []
 
     def start(self) -> None:
         limits = compute_limits(self._port.has_field_links, self._query)
@@ -64,6 +70,12 @@ class QueryAttempts:
         self._relay.handle_request(request, self._handle_result)
 
     def _handle_result(self, result: QueryResult) -> None:
+        is_for_any_node = get_target_index(self._query) == NO_DEVICE
+        if isinstance(result, RegionResponse) and not result.reaches_majority and is_for_any_node:
+            self._minority_responses.append(result)
+            if len(self._minority_responses) < MAX_MINORITY_COUNT:
+                self._send_request()
+                return
         if not isinstance(result, QueryFailure) or result.cause in ("absent", "unknown"):
             self._finish_query(result)
             return
@@ -84,5 +96,7 @@ class QueryAttempts:
 
     def _finish_query(self, result: QueryResult) -> None:
         on_result, self._on_result = self._on_result, None
+        if isinstance(result, QueryFailure) and self._minority_responses:
+            result = self._minority_responses[-1]
         if on_result is not None:
             on_result(result)

@@ -132,6 +132,8 @@ class RegionResponse(WireStruct, frozen=True, tag=5):
     status: Annotated[int, Meta(ge=200, lt=600)]
     is_json: bool
     body: ForwardedBody
+    # False if the node that answers is cut off from its region's majority. Level 1 ignores it.
+    reaches_majority: bool = True
 
 
 Query = DeviceQuery | AbsenceQuery | BorderQuery | RegionRequest

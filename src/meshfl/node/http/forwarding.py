@@ -18,6 +18,7 @@ from aiohttp import web
 from meshfl.client.node import ROUTE_PARAMETER
 from meshfl.client.schema import ErrorBody
 from meshfl.errors import InputError
+from meshfl.host.host import Host
 from meshfl.inspection.relay import MAX_PENDING_COUNT
 from meshfl.inspection.wire.messages import (
     MAX_FORWARDED_BYTES,
@@ -28,6 +29,7 @@ from meshfl.inspection.wire.messages import (
 )
 from meshfl.node.http.mesh_queries import FAILURE_REASONS, MeshQueries
 from meshfl.node.http.requests import BodyReader, build_error
+from meshfl.node.majority_contact import reaches_majority
 from meshfl.protocol.wire import NO_DEVICE
 
 
@@ -68,7 +70,8 @@ async def relay_request(query: RegionRequest, queries: MeshQueries, target: str)
 class ForwardedServer:
     """Passes requests from the mesh to an application, over a socket pair."""
 
-    def __init__(self, server: web.Server, schedule_slice: Callable[[], None]) -> None:
+    def __init__(self, server: web.Server, host: Host, schedule_slice: Callable[[], None]) -> None:
+        self._host = host
         self._server, self._schedule_slice = server, schedule_slice
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -100,7 +103,7 @@ class ForwardedServer:
             body = msgspec.json.encode(ErrorBody(cause))
             return RegionResponse(HTTPStatus.BAD_GATEWAY.value, True, body)
         is_json = b"application/json" in headers
-        return RegionResponse(int(headers.split()[1]), is_json, body)
+        return RegionResponse(int(headers.split()[1]), is_json, body, reaches_majority(self._host))
 
     async def _exchange_bytes(self, request: bytes) -> bytes:
         client_socket, server_socket = socket.socketpair()

@@ -25,6 +25,7 @@ from meshfl.node.assembly import Node
 from meshfl.node.http import views
 from meshfl.node.http.mesh_queries import FAILURE_REASONS, MeshQueries
 from meshfl.node.http.requests import build_json, parse_query
+from meshfl.node.majority_contact import reaches_majority
 from meshfl.protocol import levels
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
@@ -124,7 +125,8 @@ class InspectionHandlers:
             return build_json(schema.BorderLookup("unreachable", FAILURE_REASONS[result.cause]))
         if not isinstance(result, BorderList):
             raise web.HTTPBadGateway(text="the mesh returned a result of another type")
-        return build_json(schema.BorderLookup("found", regions=list(result.regions)))
+        is_connected = reaches_majority(self._node.host)
+        return build_json(schema.BorderLookup("found", None, list(result.regions), is_connected))
 
 
 def build_distances(report: DeviceReport) -> list[schema.ClusterDistance]:
