@@ -23,4 +23,8 @@ same floor. That is as safe as the opposite draw, after which it has always forg
 **Tests.** `test_no_first_record_exists_while_only_the_proposers_node_has_the_statement`, `test_only_further_revocations_let_a_generation_outlast_another`, and the scope `stored_statement`,
 which has the violation without its rule.
 
-**Cost.** One byte in each collect request, and one write per device before a generation. Behind a relay of release 0.5.0, voters do not wait.
+**Cost.** One byte in each collect request, and one write per device before a generation. With 2,000 radio devices, all survivors served after 44 instead of 42 s
+(`python -m benchmarks.radio.storm_recovery --seed 0`, simulated once).
+
+**Not covered,** by reading. The next quorum can still lack the statement if its voters are of release 0.5.0 or behind such a relay, if nearly all boot older disks, or if the
+resolution of a conflict between signed changes discards it. The record is then replaced at level 2, unless the quorum needs its holder.

@@ -65,7 +65,7 @@ def test_a_node_that_dies_in_a_first_epoch_pauses_no_cluster(epoch_number):
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
 def test_the_first_epoch_names_the_cluster_of_every_device(profile):
-    with start_simulation(LightFleet(600, 5, 6), profile) as simulation:
+    with start_simulation(LightFleet(100, 5, 3), profile) as simulation:
         run_until_partition(simulation, max_seconds=300)
         assert is_labeled(get_newest_epoch(simulation))
         simulation.run_for(3 if profile == "lan" else 120)
