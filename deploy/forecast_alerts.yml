@@ -57,13 +57,13 @@ groups:
         annotations:
           summary: "A proposer stepped down because its models kept failing; see `meshfl status`"
       - alert: MeshflCertificateExpiring
-        expr: meshfl_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: meshfl_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         annotations:
           summary: >-
-            The certificate of {{ $labels.instance }} expires within 30 days, or has expired;
+            The certificate of {{ $labels.instance }} expires within 90 days, or has expired;
             run `meshfl device renew`
       - alert: MeshflFleetCertificatesExpiring
         expr: max by (job) (meshfl_fleet_problem_devices{problem="expiring_certificate"}) > 0
         annotations:
           summary: >-
-            The certificates of {{ $value }} devices expire within 30 days; run `meshfl device renew`
+            The certificates of {{ $value }} devices expire within 90 days; run `meshfl device renew`

@@ -37,5 +37,5 @@ Simulated on `wisun-150`, with 4 requests at a time from a corner of the territo
 | 20,000 | A sample of 400 | 20 h, scaled from 1,456 s | 85 kB |
 
 The round trips limit it, and not the radio. Regions with their own gateways proceed at the same time, so 32 regions of 12,500 take under a day (computed).
-Through one gateway, 400,000 devices take 17 days at that rate, and more with their longer paths, so the warning 30 days before the expiry comes too late.
+Through one gateway, 400,000 devices take 17 days at that rate, and more with their longer paths, so the warning, at first 30 days before the expiry, now comes at 90.
 Several certificates per request, which one device hands to its neighbors, would cut that time. It is not built.

@@ -28,9 +28,9 @@ def test_expired_node_is_refused_but_forecasts_and_rejoins_after_a_renewal(creat
     assert "certificate" not in (client.get_device(device_id).reason or "")
 
 
-def test_warnings_start_30_days_before_the_expiry(create_fleet):
+def test_warnings_start_90_days_before_the_expiry(create_fleet):
     fleet = create_fleet(4, 2)
-    for node, validity_days in enumerate([31, 29]):
+    for node, validity_days in enumerate([91, 89]):
         renew_certificate(fleet, node, validity_days)
     fleet.start_all()
     for node, has_warning in enumerate([False, True]):

@@ -283,7 +283,7 @@ class FleetHealth(Struct, frozen=True):
     failing_disk_count: int
     worst_devices: list[ProblemDevice]
     busiest_relays: list[Relay]
-    # Devices whose node's certificate expires within 30 days.
+    # Devices whose node's certificate expires within 90 days.
     expiring_certificate_count: int = 0
     # Devices that report a fork of the chain, or a node that runs twice.
     fork_count: int = 0

@@ -20,8 +20,9 @@ from meshfl.protocol.regions import bind_payload
 from meshfl.weather.signatures import MAX_CLOCK_ERROR_SECONDS, decode_min_publication
 
 DEVICE_GRANT_PREFIX = "urn:meshfl:v1:devices:"
-# deploy/forecast_alerts.yml uses the same period.
-EXPIRY_WARNING_SECONDS = 30 * 86400
+# Renewing 400,000 nodes through one gateway takes over 17 days, and a second run for those that
+# were down. deploy/forecast_alerts.yml uses the same period.
+EXPIRY_WARNING_SECONDS = 90 * 86400
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not name.
 VERIFY_NO_CHECK_TIME = ssl.VerifyFlags(0x200000)
 # A renewal keeps these low bits of the serial number, so that it cannot undo a revocation.
