@@ -211,10 +211,12 @@ def test_a_kept_freeze_takes_effect_after_epochs_applied_the_other_branch(
     wait_until(lambda: fleet.get_client(0).get_fleet().clusters[0].frozen)
 
 
-def test_a_resolution_repeats_no_directive_from_before_the_fork(create_fleet):
+def test_a_resolution_repeats_no_rollback_from_before_the_fork(create_fleet):
     fleet = create_fleet(6, 1)
     fleet.start_all()
-    assert api.set_frozen(fleet.state, True)
+    assert api.roll_back_cluster(
+        fleet.state, "c1", wait_until(fleet.get_client(0).list_versions)[0].version
+    )
     assert api.set_frozen(copy_state(fleet), False)
     fleet.stop_node(0)
     run_device_command(fleet.state, "replace", read_registry(fleet.state).device_ids[0])
@@ -238,3 +240,23 @@ def test_the_devices_of_a_discarded_enrollment_lose_their_votes(create_fleet):
     run_device_command(copy, "enroll", "third", *options)
     wait_until(lambda: client.get_fleet().roster_size == 7)
     assert read_registry(copy).device_ids == [*device_ids, None, None, "third"]
+
+
+def test_a_resolution_reverses_the_discarded_settings_and_freezes(create_fleet):
+    fleet = create_fleet(6, 1)
+    fleet.start_all()
+    assert api.set_settings(fleet.state, {"gossip_steps": 2})
+    copy = copy_state(fleet)
+    assert api.set_settings(copy, {"gossip_steps": 3, "exchange_interval_rounds": 5})
+    assert api.set_frozen(copy, True)
+    fleet.stop_node(0)
+    run_device_command(fleet.state, "replace", read_registry(fleet.state).device_ids[0])
+    fleet.start_node(0)
+    client = fleet.get_client(0)
+    wait_until(lambda: client.get_fleet().clusters[0].frozen)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    wait_until(lambda: not client.get_fleet().clusters[0].frozen)
+    assert client.get_fleet().changed_settings == {
+        "gossip_steps": 2,
+        "exchange_interval_rounds": 16,
+    }

@@ -112,6 +112,9 @@ def _group_devices(
 ) -> dict[str, list[str]]:
     """Return, for each region with a listed device, those that are not revoked."""
     groups: dict[str, list[str]] = defaultdict(list)
+    # Another copy of the state directory may have enrolled a device that is listed by its index.
+    indexed_names = {name for _, index, name in devices if index is not None}
+    changes.open_regions(indexed_names.intersection(changes.region_names))
     known_ids = {name: changes.list_device_ids(name) for name in changes.region_names}
     device_ids = [device.device_id for device in devices if device.device_index is None]
     for device_id, index, name in devices:

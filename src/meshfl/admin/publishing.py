@@ -28,8 +28,8 @@ from meshfl.admin.registry import (
 )
 from meshfl.admin.replay import add_current_revocations, adopt_changes, discard_changes
 from meshfl.admin.resolution import (
+    apply_kept_directives,
     issue_resolution,
-    repeat_skipped_directives,
     restore_routes,
     revoke_discarded_voters,
 )
@@ -102,6 +102,11 @@ class FleetChange:
             case Outcome.UNREACHED:
                 return self.has_urls
         return self.delivery.outcome is Outcome.UNCONFIRMED
+
+    @property
+    def is_delivered(self) -> bool:
+        """Whether no later command needs to send the changes again."""
+        return not self.state.entries or (bool(self.published_urls) and not self.has_failed)
 
     def describe_problem(self) -> str:
         """Return "" if the changes are spreading."""
@@ -199,14 +204,16 @@ def synchronize_changes(
             _mark_unpublished_bodies(state, gateways)
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
             issue_resolution(state, max(terms) + 1)
-            repeat_skipped_directives(state, _get_newest_fleet(gateways), chains)
+            apply_kept_directives(state, _get_newest_fleet(gateways), chains)
             for directory in filter(Path.exists, discarded_directories):
                 name = f"discarded-{max(terms)}-{directory.name}"
                 transaction.stage_rename(directory, directory.with_name(name))
         if adopted_count and not region_name:
             write_changed_settings(state_directory, _get_newest_fleet(gateways).changed_settings)
         missing_nodes = [entry.name for entry in revoke_missing_devices(state)]
-        is_list_outdated = gateways and state.list_saved_entries() != state.entries
+        is_list_outdated = any(gateway.head.reaches_majority for gateway in gateways) and (
+            {e.config for e in state.list_saved_entries()} != {e.config for e in state.entries}
+        )
         if adopted_count or kept_side or missing_nodes or is_list_outdated:
             state.save_registry()
         index_limit = max((gateway.head.voter_index_limit for gateway in gateways), default=0)
@@ -215,7 +222,10 @@ def synchronize_changes(
         kept = set(state.registry.changes)
         for branch in dict.fromkeys(tuple(c for c in chain if c not in kept) for chain in chains):
             restore_routes(state, branch)
-        transaction.commit()
+        try:
+            transaction.commit()
+        finally:
+            transaction.abort()
         state.transaction = None
         change = FleetChange(state, gateways, bool(urls), missing_nodes=missing_nodes)
         finish_change(change, urls)

@@ -128,6 +128,11 @@ class RegionalChanges:
         items = self.changes.items()
         return {n: c for n, c in items if len(c.state.registry.changes) > self._change_counts[n]}
 
+    def list_unreached(self) -> list[str]:
+        """Return the regions with devices that the command has not caught up with."""
+        reached_names = {name for name, change in self.changes.items() if change.gateways}
+        return [name for name in self.active_names if name not in reached_names]
+
     def list_device_ids(self, name: str) -> list[str | None]:
         """Return Registry.device_ids, without opening the region."""
         if name in self.changes:
@@ -219,7 +224,7 @@ def _publish_interrupted_changes(state_directory: Path, urls: Sequence[str]) -> 
     with suppress(MeshflError):
         RegionLoop(names).map_regions(changes.open_region, is_concurrent=True)
         changes.publish_regions()
-    published = [n for n, c in changes.changes.items() if c.published_urls and not c.has_failed]
+    published = [name for name, change in changes.changes.items() if change.is_delivered]
     mark_published(state_directory, published)
     for group, text in (
         (published, "have now been published"),

@@ -22,14 +22,18 @@ from meshfl.node.changes import (
     open_change,
     split_change,
 )
+from meshfl.protocol.directive_targets import resolve_cluster_id
 from meshfl.protocol.policy import (
+    MODEL_SETTINGS,
     Activate,
     Directive,
     ResolveConflict,
     Rollback,
     SetFrozen,
     SetSettings,
+    names_tried_setting,
 )
+from meshfl.protocol.settings import FleetSettings
 
 
 def issue_resolution(state: OperatorState, term: int) -> None:
@@ -47,12 +51,13 @@ def issue_resolution(state: OperatorState, term: int) -> None:
     issue_change(state, lambda _: resolution, term)
 
 
-def repeat_skipped_directives(
+def apply_kept_directives(
     state: OperatorState, fleet: FleetInfo, other_chains: Sequence[Sequence[bytes]]
 ) -> None:
-    """Sign again, after the resolution, the kept directives that the epoch `fleet` has not applied.
+    """After the resolution, sign what takes the policy of the epoch `fleet` to the kept one.
 
-    Once an epoch has applied a directive of another branch, it follows only the new term.
+    Once an epoch has applied a directive of another branch, it follows only the new term. So this
+    reverses that branch, and repeats the kept directives that no epoch has applied.
     """
     registry, applied_hash = state.registry, bytes.fromhex(fleet.applied_change_hash)
     kept_hashes = list_chain_hashes(registry.changes)
@@ -71,8 +76,48 @@ def repeat_skipped_directives(
             if not _is_effect_missing(directives[sequence], fleet):
                 break
             start = sequence
-    for directive in (directives[sequence] for sequence in directives if sequence >= start):
+    signed: list[Directive] = []
+    if applied_hash not in kept_hashes:
+        common = [directives[sequence] for sequence in directives if sequence < start]
+        signed += _restore_settings(common, fleet, registry.nodes[0].config.settings)
+        signed += _restore_freezes(common, fleet)
+    signed += (directives[sequence] for sequence in directives if sequence >= start)
+    for directive in signed:
         issue_change(state, partial(PolicyChange, directive=directive))
+
+
+def _restore_settings(
+    directives: Sequence[Directive], fleet: FleetInfo, settings: FleetSettings
+) -> list[Directive]:
+    """Another horizon or model stays, since the former would replace all models once more."""
+    expected = {name: getattr(settings, name, v) for name, v in fleet.changed_settings.items()}
+    for directive in (item for item in directives if isinstance(item, SetSettings)):
+        # The fleet may have refused a directive that needs a trial.
+        may_be_refused = names_tried_setting(directive)
+        for name, value in directive.values:
+            if not (may_be_refused and expected.get(name) == fleet.changed_settings.get(name)):
+                expected[name] = value
+    values = tuple(
+        (name, expected[name])
+        for name, value in fleet.changed_settings.items()
+        if value != expected[name] and name not in MODEL_SETTINGS
+    )
+    return [SetSettings(values)] if values else []
+
+
+def _restore_freezes(directives: Sequence[Directive], fleet: FleetInfo) -> list[Directive]:
+    actual = {cluster.cluster_id: cluster.frozen for cluster in fleet.clusters}
+    is_frozen, exceptions = False, dict[str, bool]()
+    for directive in (item for item in directives if isinstance(item, SetFrozen)):
+        if directive.cluster_id is None:
+            is_frozen, exceptions = directive.is_frozen, {}
+        else:
+            exceptions[resolve_cluster_id(directive.cluster_id, actual)] = directive.is_frozen
+    expected = {name: exceptions.get(name, is_frozen) for name in actual}
+    if expected == actual:
+        return []
+    names = (name for name in expected if expected[name] != is_frozen)
+    return [SetFrozen(is_frozen), *(SetFrozen(not is_frozen, name) for name in names)]
 
 
 def _is_effect_missing(directive: Directive, fleet: FleetInfo) -> bool:

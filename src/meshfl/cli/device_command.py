@@ -20,7 +20,7 @@ from meshfl.cli.operator_options import (
     report_publication,
 )
 from meshfl.cli.renew_command import run_renew
-from meshfl.client.regions import RegionLoop
+from meshfl.client.regions import RegionLoop, describe_regions
 from meshfl.errors import InputError
 
 if TYPE_CHECKING:
@@ -95,7 +95,7 @@ def run_enroll(
     with change_fleet(state, urls) as changes:
         if not any(changes.region_names):
             select_regions(state, region)
-            changes.open_region("")
+        changes.catch_up_regions()
         known_ids, revoked_ids = changes.list_all_device_ids(), find_reusable_identifiers(changes)
         if path:
             with open_new_devices(path, known_ids, revoked_ids) as devices:
@@ -232,6 +232,13 @@ def run_revoke(
     with selection as device_ids, change_fleet(state, urls) as changes:
         if names := repeat_revocation(changes, device_ids):
             print(f"{'All of these devices are' if path else f'{device_id} is'} revoked already.")
+            if unknown_names := list(filter(None, changes.list_unreached())):
+                typer.echo(
+                    "warning: this copy has not caught up with the "
+                    f"{describe_regions(unknown_names)}, where another copy may have enrolled such "
+                    "an identifier again",
+                    err=True,
+                )
         else:
             results = revoke_devices(changes, device_ids, force=force)
             changes.commit()
@@ -288,7 +295,7 @@ def run_publish(
     Exits 1 if no node of some region responds, and 2 if one that responds has not got them.
     """
     from meshfl.admin.publishing import synchronize_changes
-    from meshfl.admin.regional_changes import mark_published, sort_farthest_first
+    from meshfl.admin.regional_changes import mark_published, read_unpublished, sort_farthest_first
     from meshfl.admin.registry import list_active_regions, lock_operator_directory, select_regions
     from meshfl.admin.revocation import describe_revoked_keys, list_nodes_with_revoked_keys
     from meshfl.client.status import format_names
@@ -302,7 +309,8 @@ def run_publish(
             print(f"{label}Adopted {adopted_count:,} changes that another copy of {state} issued.")
         if change.missing_nodes:
             print(f"Revoked {format_names(change.missing_nodes)}, whose details were not found.")
-        report_publication(change)
+        if change.gateways or change.state.entries:
+            report_publication(change)
         if names := list_nodes_with_revoked_keys(change.state.registry):
             typer.echo(f"warning: {describe_revoked_keys(names)}", err=True)
         return change
@@ -312,9 +320,10 @@ def run_publish(
         raise InputError("a conflict concerns one region; pass --region NAME with --keep")
     loop = RegionLoop(sort_farthest_first(state, names, urls or ()))
     results = loop.map_regions(publish_region)
-    delivered_names = [n for n, c in results.items() if c.published_urls and not c.has_failed]
-    with lock_operator_directory(state):
-        mark_published(state, delivered_names)
+    delivered_names = [name for name, change in results.items() if change.is_delivered]
+    if read_unpublished(state):
+        with lock_operator_directory(state):
+            mark_published(state, delivered_names)
     if any(delivered_names):
         _align_borders(state, urls)
     loop.check_errors()
