@@ -18,7 +18,7 @@ from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.membership.choices import decode_vote_sets
 from meshfl.membership.member_entries import count_unlabeled_members
 from meshfl.membership.table_updates import select_labeled, select_unlabeled, update_table
-from meshfl.protocol.index_sets import decode_indexes
+from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET, UNCOUNTED, UNKNOWN, UNLABELED
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Epoch, Version
@@ -63,6 +63,7 @@ def plan_generation(
         ClusterEntry(
             _build_origin(cluster_ids[index], entry.head),
             table.count(index) + min(count_unlabeled_members(entry, known[index]), unlabeled_count),
+            provisional=encode_indexes(select_labeled(table, index) & provisional),
         )
         for index, entry in enumerate(entries)
     )
@@ -88,11 +89,11 @@ def restrict_member_table(
 ) -> bytes:
     """Keep the labels of `roster`. Any other device is counted once it asks to join.
 
-    So is a `provisional` member, which a label alone would bind to a locked cluster.
+    Such a device keeps its former cluster, unless it was a `provisional` member.
     """
 
     def restrict_label(index: int, label: int) -> int:
-        if label == UNCOUNTED or index in provisional:
+        if label == UNCOUNTED or (index in provisional and index not in roster):
             return UNCOUNTED
         if label in UNLABELED:
             # Its disk may name the cluster of an epoch that the generation supersedes.
