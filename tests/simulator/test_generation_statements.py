@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from meshfl.admin.recovery import EPOCH_STRIDE
 from meshfl.checker.verify import verify_entries
-from meshfl.protocol.history import Boot, Propose, Statement
+from meshfl.protocol.history import Propose, Statement
 from meshfl.protocol.index_sets import decode_indexes, encode_indexes
 from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.changes import StreamChanges
+from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool
 from tests.simulator.test_destroyed_devices import (
     NODES,
     check_generation,
@@ -20,9 +21,11 @@ from tests.simulator.test_destroyed_devices import (
 )
 from tests.support.simulated_fleet import (
     check_promises,
+    control_signatures,
     get_newest_epoch,
     group_members,
     set_running,
+    start_simulation,
 )
 
 
@@ -97,9 +100,30 @@ def test_verify_rejects_a_generation_beyond_its_statement(entries, change_statem
     assert violation.rule == "no_statement" and expected_text in violation.message
 
 
-def test_verify_does_not_pass_a_generation_whose_statement_no_history_can_show(entries):
+def test_verify_does_not_pass_a_generation_whose_statement_may_have_been_lost(entries):
     assert verify_entries(entries).passed
-    released = change_events(entries, Boot, lambda boot: replace(boot, records_statements=False))
-    verdict = verify_entries(entry for entry in released if type(entry.event) is not Statement)
+    kept = (e for e in entries if type(e.event) is not Statement and e.node != "node-6")
+    verdict = verify_entries(kept)
     assert verdict.status == "incomplete"
     assert any("1 generations could not be checked" in note for note in verdict.notes)
+
+
+def test_a_history_of_level_1_has_no_statement_and_passes_with_a_note():
+    with start_fleet(first_level=1) as simulation:
+        run_storm(simulation)
+        declare_nodes(simulation)
+        check_generation(simulation)
+    assert not any(type(entry.event) is Statement for entry in simulation.entries)
+    verdict = verify_entries(simulation.entries, assume_complete=True)
+    assert verdict.passed and "below protocol level 2" in verdict.notes[0]
+
+
+def test_a_generation_counts_the_members_without_a_signature(monkeypatch):
+    control_signatures(monkeypatch, [*compute_signature_pool()[0][:7], *[None] * 33])
+    with start_simulation(LightFleet(40, 1, mean_degree=30)) as simulation:
+        simulation.run_for(5)
+        simulation.declare_destroyed(0, [39], EPOCH_STRIDE)
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number > EPOCH_STRIDE, 60)
+        [entry] = get_newest_epoch(simulation).record.clusters
+    assert entry.member_count == 39
+    assert list(decode_indexes(entry.provisional)) == list(range(7, 39))

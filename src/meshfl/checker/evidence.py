@@ -63,8 +63,6 @@ class Evidence:
         # By partition hash, the devices that chose a cluster in it.
         self.choosers: dict[str, AbstractBitMap] = {}
         self.statements: set[Statement] = set()
-        # The nodes with a boot of a release that recorded no statements.
-        self.nodes_without_statements: set[str] = set()
         self.decisions: EventIndex[Decide] = EventIndex()
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()

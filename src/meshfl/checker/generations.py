@@ -10,7 +10,7 @@ from pyroaring import BitMap
 from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence, expand_ranges
 from meshfl.checker.verdict import Findings
-from meshfl.protocol.history import Propose, Statement
+from meshfl.protocol.history import STATEMENT_LEVEL, Propose, Statement
 from meshfl.protocol.index_sets import decode_indexes
 
 UNVERIFIED_CLAIM = "generations"
@@ -18,11 +18,17 @@ UNVERIFIED_CLAIM = "generations"
 
 def check_statements(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
     for record in (record for record in log.records.values() if record.starts_generation):
+        if record.level < STATEMENT_LEVEL:
+            findings.notes.append(
+                f"the statement for epoch {record.epoch} could not be checked, because nodes "
+                f"record none below protocol level {STATEMENT_LEVEL}"
+            )
+            continue
         if not (error := _find_error(evidence, record)):
             continue
         # A proposer without the statement may recover the record of another one.
         may_be_lost = evidence.find_unrecorded_devices(expand_ranges(record.roster), record.epoch)
-        if evidence.nodes_without_statements or may_be_lost:
+        if may_be_lost:
             findings.unverified_counts[UNVERIFIED_CLAIM] += 1
         else:
             entry = evidence.proposals.get_entry(record)

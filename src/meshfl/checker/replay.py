@@ -125,8 +125,6 @@ class NodeReplay:
                 f"the history of {entry.node} has format version {event.format_version}, expected "
                 f"{history.HISTORY_FORMAT_VERSION}; verify it with the meshfl that wrote it"
             )
-        if not event.records_statements:
-            self._evidence.nodes_without_statements.add(entry.node)
         self.mark_truncation()
         self.commit_time, self.is_unnamed = entry.time, event.is_unnamed
         self.running.clear()

@@ -55,6 +55,7 @@ def describe_proposal(epoch: Epoch, settings: FleetSettings) -> Propose:
         tuple((name, getattr(settings, name)) for name in setting_names),
         policy.min_version,
         epoch.starts_generation,
+        record.level,
     )
 
 

@@ -1,10 +1,11 @@
 """Applies the operator's signed changes to the devices of a host. The driver has verified them."""
 
 from collections.abc import Mapping
+from operator import attrgetter
 
 from meshfl.host.port import HostQueues
 from meshfl.host.supervisor import DeviceSupervisor
-from meshfl.protocol.history import Statement
+from meshfl.protocol.history import STATEMENT_LEVEL, Statement
 from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.policy import LinkedDirective, find_first_epoch
 from meshfl.protocol.settings import DeviceSpec
@@ -97,7 +98,10 @@ class SignedChanges:
         first_epoch = find_first_epoch(self._directives)
         if self._recorded_statement is None or not first_epoch:
             return
-        if all(device.replica.head.number < first_epoch for device in self._devices.values()):
+        head = self._queues.storage.newest_epoch
+        for device in self._devices.values():
+            head = max(head, device.replica.head, key=attrgetter("number"))
+        if head.number < first_epoch and head.record.level >= STATEMENT_LEVEL:
             statement = Statement(first_epoch, encode_indexes(self._queues.revoked_devices))
             if statement != self._recorded_statement:
                 self._recorded_statement = statement

@@ -12,6 +12,8 @@ from meshfl.protocol.policy import SettingValues
 from meshfl.protocol.regions import ONLY_REGION, Region
 
 HISTORY_FORMAT_VERSION = 1
+# Nodes record a Statement only from this protocol level on, since release 0.5 cannot read it.
+STATEMENT_LEVEL = 2
 
 
 class BaseEvent(Struct, frozen=True, tag_field="type", cache_hash=True):
@@ -30,8 +32,6 @@ class Boot(BaseEvent, frozen=True, tag="boot"):
     capture_file: str = ""
     # Absent for the only region of a fleet.
     region: Region | UnsetType = UNSET
-    # The history has Statement events. Releases up to 0.5.0 did not record them.
-    records_statements: bool = False
 
     def get_region(self) -> Region:
         return self.region if isinstance(self.region, Region) else ONLY_REGION
@@ -161,6 +161,8 @@ class Propose(BaseEvent, frozen=True, tag="propose"):
     min_version: int = 0
     # The gap may hide committed epochs of the former generation.
     starts_generation: bool = False
+    # The record's protocol level.
+    level: int = 1
 
 
 class Decide(BaseEvent, frozen=True, tag="decide"):
