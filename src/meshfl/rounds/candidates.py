@@ -32,6 +32,8 @@ class RoundInputs(NamedTuple):
     forced_hashes: Mapping[int, bytes]
     # By cluster index, an unchecked model of an adjacent region, and whether the cluster is young.
     neighbor_models: Mapping[int, tuple[bytes, bool]] = {}
+    # By cluster index, the provisional members that did not answer.
+    absent_provisional_counts: Mapping[int, int] = {}
 
 
 def is_exchange_due(entry: ClusterEntry, cluster_index: int, interval_rounds: int) -> bool:
@@ -48,7 +50,7 @@ def build_candidate_sets(
 
     A blend uses the other clusters' candidates, and the cached heads of those without a sum here.
     """
-    entries, sums, rejection_counts, forced_hashes, neighbor_models = inputs
+    entries, sums, rejection_counts, forced_hashes, neighbor_models, absent_counts = inputs
     aggregation, interval_rounds = platform.aggregation, platform.settings.exchange_interval_rounds
     candidate_sets = []
     for cluster_index, entry in enumerate(entries):
@@ -59,6 +61,7 @@ def build_candidate_sets(
             models.add_model(total.base_model)
         candidate_set = CandidateSet(entry, total, models.get_model(entry.head.model_hash))
         candidate_set.rejection_count = rejection_counts.get(entry.head.cluster_id, 0)
+        candidate_set.absent_provisional_count = absent_counts.get(cluster_index, 0)
         candidate_sets.append(candidate_set)
         if cluster_index in forced_hashes:
             model = models.get_model(forced_hashes[cluster_index])
@@ -99,7 +102,7 @@ def _add_candidates(candidate_set: CandidateSet, aggregation: Aggregation) -> No
     # Members that trained from an older model get the head's from here for the next epoch.
     is_stale = head_model is not None and total.base_round != entry.head.round
     update_count = 0 if is_stale else total.update_count
-    required_count = count_required_updates(entry, total)
+    required_count = count_required_updates(entry, total, candidate_set.absent_provisional_count)
     if total.update is None or update_count < required_count:
         candidate_set.lacks_updates = True
         candidate_set.stall_reason = (

@@ -92,6 +92,8 @@ class CandidateSet:
     aggregator: int | None = None
     # Set if the collect wave had no comparison. The nearest members then score this model too.
     best_model: bytes | None = None
+    # See count_eligible_members.
+    absent_provisional_count: int = 0
 
     @property
     def cluster_index(self) -> int:
@@ -110,6 +112,10 @@ class CandidateSet:
         reached_count = (
             min(quota, member_count) if scope == ValidationScope.SAMPLE else member_count
         )
+        if ineligible_count := self.total.ineligible_count:
+            # Only members with history can score, so the stride must draw enough of those.
+            sampled_count = max(member_count - self.total.unsampled_count, ineligible_count)
+            reached_count = reached_count * (sampled_count - ineligible_count) // sampled_count
         stride = max(1, reached_count // (2 * BLEND_SAMPLE_SIZE))
         return ValidationGroup(self.cluster_index, quota, model_hashes, stride)
 
@@ -138,7 +144,7 @@ class CandidateSet:
             self.entry.head.round + 1,
             compute_hash(self.selection.model).hex(),
             self.total.update_count,
-            count_eligible_members(self.entry, self.total),
+            count_eligible_members(self.entry, self.total, self.absent_provisional_count),
             self.aggregator,
         )
 
