@@ -54,7 +54,7 @@ def has_enough_history(window: LoadWindow) -> NDArray[np.bool_]:
 def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:
     """Return each device's mean absolute error on the validation origins, in units of its scale.
 
-    The loss is bounded, but NaN if a forecast of positive weight is not finite.
+    The loss has a lower bound. It is NaN if a forecast of positive weight is not finite.
     """
     origins = window.get_validation_origins()
     targets, is_target = window.get_targets()
@@ -62,7 +62,19 @@ def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:
     weights = is_target[:, :, origins] * origin_weights[:, None, origins]
     errors = np.where(weights > 0, np.abs(forecasts[:, :, origins] - targets[:, :, origins]), 0)
     losses = (errors * weights).sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1)
-    return np.where(np.isfinite(errors).all(axis=(1, 2)), clip_losses(losses), np.nan)
+    return np.where(np.isfinite(losses), np.maximum(losses, MIN_VALIDATION_LOSS), np.nan)
+
+
+def bound_compared_losses(losses: Floats) -> Floats:
+    """Bound `losses` [device, model], but keep each device's ratios to its lowest loss up to 2.
+
+    The bound limits one device's influence. Clipping alone would make all models above it equal, so
+    that every step of a diverging model would pass. NaN becomes the highest loss.
+    """
+    lowest = np.fmin.reduce(losses, axis=1, keepdims=True)
+    scaled = losses / np.fmax(lowest / MAX_VALIDATION_LOSS, 1)
+    upper_bounds = np.fmax(2 * clip_losses(lowest), MAX_VALIDATION_LOSS)
+    return np.asarray(np.fmax(np.fmin(scaled, upper_bounds), MIN_VALIDATION_LOSS))
 
 
 def clip_losses(losses: Floats) -> Floats:
