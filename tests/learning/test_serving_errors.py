@@ -17,8 +17,11 @@ from tests.learning.support import (
 )
 
 
+@pytest.mark.parametrize("error_type", [ValueError, SystemExit])
 @pytest.mark.parametrize("name", ["linear", "examples.custom_model:TrendModel"])
-def test_a_device_on_which_the_model_fails_serves_its_local_forecast(monkeypatch, caplog, name):
+def test_a_device_on_which_the_model_fails_serves_its_local_forecast(
+    monkeypatch, caplog, name, error_type
+):
     loads = generate_loads(5)
     loads[3, -50:-1] = np.nan
     workload = create_workload(create_buffer(loads), model=name)
@@ -26,14 +29,14 @@ def test_a_device_on_which_the_model_fails_serves_its_local_forecast(monkeypatch
 
     def reject_gaps(forecaster, window, *arguments):
         if not window.observed[:, -20:-1].any(axis=1).all():
-            raise ValueError(f"a gap precedes {loads[3, -1]}")
+            raise error_type(f"a gap precedes {loads[3, -1]}")
         return predict_loads(forecaster, window, *arguments)
 
     monkeypatch.setattr(Forecaster, "predict_scaled_loads", reject_gaps)
     forecasts = workload.compute_forecasts(range(5), model)
     assert [forecast.source for forecast in forecasts] == [*["cluster"] * 3, "local", "cluster"]
     assert workload.compute_forecast(3, model) == workload.compute_forecast(3, None)
-    assert "ValueError" in caplog.text and f"{loads[3, -1]}" not in caplog.text
+    assert error_type.__name__ in caplog.text and f"{loads[3, -1]}" not in caplog.text
     caplog.clear()
 
 
