@@ -1,12 +1,14 @@
 """A change of settings that the fleet cannot run is refused before it ends any chain."""
 
 import sys
+from concurrent.futures import Future
 
 import numpy as np
 import pytest
 
 from examples.custom_model import TrendModel
 from meshfl.errors import InputError
+from meshfl.learning import trial_process
 from meshfl.learning.registry import BUILT_IN_MODELS
 from meshfl.learning.trial import run_trial
 from meshfl.protocol.policy import SetSettings
@@ -150,3 +152,69 @@ def test_a_corrected_module_passes_the_next_trial(monkeypatch, tmp_path):
         run_trial(settings)
     path.write_text(f"{source} as Model")
     assert run_trial(settings) is None
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("trial_seconds", [0.5, 200])
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_a_change_waits_for_the_outcome_of_a_running_trial(profile, trial_seconds, is_failing):
+    future, started_trials = Future(), []
+
+    def start_trial(settings):
+        started_trials.append(settings)
+        return future
+
+    with start_simulation(LightFleet(20, 5, 1, round_interval_seconds=20), profile) as simulation:
+        run_to_round(simulation, 3)
+        set_trial(simulation, range(5), start_trial)
+        simulation.issue_directive(0, NEW_MODEL)
+        assert simulation.run_until(lambda: started_trials, 100)
+        simulation.run_for(trial_seconds)
+        assert get_newest_epoch(simulation).record.policy.change_count == 0
+        if is_failing:
+            future.set_exception(InputError("timeout"))
+        else:
+            future.set_result(None)
+        assert simulation.run_until(
+            lambda: get_newest_epoch(simulation).record.policy.change_count, 100
+        )
+        policy = get_newest_epoch(simulation).record.policy
+        assert (bool(policy.refusal), not policy.settings) == (is_failing, is_failing)
+        assert len(started_trials) == 5
+        simulation.run_for(200)
+    check_promises(simulation)
+
+
+def start_child_trial(monkeypatch, directory, statement):
+    """Start the trial of a model whose module runs `statement`."""
+    monkeypatch.syspath_prepend(directory)
+    source = f"import os, sys\nfrom examples.custom_model import TrendModel\n{statement}\n"
+    (directory / "child_model.py").write_text(source)
+    settings = FleetSettings(
+        fleet_id="fleet", model="child_model:TrendModel", round_interval_seconds=1
+    )
+    return trial_process.start_trial(settings)
+
+
+def test_a_model_that_prints_passes_in_a_child_process(monkeypatch, tmp_path):
+    assert start_child_trial(monkeypatch, tmp_path, "print('ready', flush=True)").result() is None
+    assert "child_model" not in sys.modules
+
+
+@pytest.mark.parametrize(
+    ("statement", "message"),
+    [
+        ("os.kill(os.getpid(), 9)", "exit status -9"),
+        ("os._exit(0)", "exit status 0"),
+        ("sys.exit('no accelerator')", "raised SystemExit in a trial round: no accelerator"),
+    ],
+)
+def test_a_model_that_ends_its_process_fails_its_trial(monkeypatch, tmp_path, statement, message):
+    with pytest.raises(InputError, match=message):
+        start_child_trial(monkeypatch, tmp_path, statement).result()
+
+
+def test_a_model_that_never_returns_fails_its_trial(monkeypatch, tmp_path):
+    monkeypatch.setattr(trial_process, "MIN_TIMEOUT_SECONDS", 2)
+    with pytest.raises(InputError, match="did not finish a trial round in 2 s"):
+        start_child_trial(monkeypatch, tmp_path, "while True: pass").result()

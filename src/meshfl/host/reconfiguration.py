@@ -6,16 +6,18 @@ which costs nothing: the successor of that epoch is already decided.
 
 import logging
 from collections.abc import Callable
+from concurrent.futures import Future
 from typing import Any, NoReturn, cast
 
 from meshfl.host.jobs import JobQueue
 from meshfl.protocol.policy import DEFAULT_POLICY, Policy, SettingValues
 from meshfl.protocol.settings import FleetSettings
-from meshfl.protocol.workload import ModelUnavailableError, Platform, Workload
+from meshfl.protocol.workload import MODEL_ERRORS, ModelUnavailableError, Platform, Workload
 
 WorkloadLoader = Callable[[FleetSettings], Workload]
-# Raises an exception, whose message may leave the node, if it cannot run the settings.
-TrialRunner = Callable[[FleetSettings], None]
+# Raises an exception, whose message may leave the node, if it cannot run the settings. For a trial
+# that continues elsewhere, it returns a future with that outcome.
+TrialRunner = Callable[[FleetSettings], Future[None] | None]
 # An import error with its advice fits.
 MAX_TRIAL_ERROR_LENGTH = 400
 # The methods of a workload and of its aggregation whose results depend on the model.
@@ -36,22 +38,30 @@ class Reconfiguration:
         self._jobs = jobs
         self._load_workload = load_workload
         self._run_trial = run_trial
-        self._trial_errors: dict[tuple[SettingValues, bytes], str] = {}
+        # The newest trial's arguments, its future, and its error once it has ended.
+        self._trial_key: tuple[SettingValues, bytes] | None = None
+        self._trial: Future[None] | None = None
+        self._trial_error: str | None = None
         self._settings = settings
         self._policy = DEFAULT_POLICY
         # The workload cannot decode the models of lower versions.
         self.min_version: float = 0.0
 
-    def try_settings(self, values: SettingValues, head_hash: bytes) -> str:
-        if (key := (values, head_hash)) not in self._trial_errors:
-            self._trial_errors = {key: ""}
-            try:
+    def try_settings(self, values: SettingValues, head_hash: bytes) -> str | None:
+        try:
+            if self._trial_key != (values, head_hash):
+                self._trial_key, self._trial, self._trial_error = (values, head_hash), None, None
                 if self._run_trial is not None:
-                    self._run_trial(Policy(settings=values).override_settings(self._settings))
-            except Exception as error:
-                _logger.error("cannot run the planned settings: %s", error)
-                self._trial_errors[key] = " ".join(str(error).split())[:MAX_TRIAL_ERROR_LENGTH]
-        return self._trial_errors[key]
+                    settings = Policy(settings=values).override_settings(self._settings)
+                    self._trial = self._run_trial(settings)
+            if self._trial_error is None and (self._trial is None or self._trial.done()):
+                if self._trial is not None:
+                    self._trial.result()
+                self._trial_error = ""
+        except Exception as error:
+            _logger.error("cannot run the planned settings: %s", error)
+            self._trial_error = " ".join(str(error).split())[:MAX_TRIAL_ERROR_LENGTH]
+        return self._trial_error
 
     def apply_policy(self, platform: Platform, policy: Policy) -> None:
         if policy.position <= self._policy.position:
@@ -60,7 +70,7 @@ class Reconfiguration:
         if settings != platform.settings and self._load_workload is not None:
             try:
                 self._jobs.workload = self._load_workload(settings)
-            except Exception as error:
+            except MODEL_ERRORS as error:
                 # The node must go on voting, or no epoch could undo the change.
                 _logger.error("cannot train under the fleet's new settings: %s", error)
                 self._jobs.workload = cast(Workload, _MissingModel(self._jobs.workload, str(error)))

@@ -139,9 +139,9 @@ class Platform:
     archive: Archive
     # Applies the policy of a committed epoch, unless a newer one was applied.
     apply_policy: Callable[["Platform", Policy], None]
-    # Returns why the node cannot run with these values, or "". It takes the hash of the head too,
-    # and repeats the trial only for another.
-    try_settings: Callable[[SettingValues, bytes], str]
+    # Returns why the node cannot run with these values, "" if it can, and None while the trial
+    # runs. It takes the hash of the head too, and repeats the trial only for another.
+    try_settings: Callable[[SettingValues, bytes], str | None]
     # The verified directives, by ascending sequence number.
     directives: Mapping[int, LinkedDirective]
     # By device index: the incarnations that this process runs, and the newest verified ones.
