@@ -84,6 +84,11 @@ def test_a_seed_that_failed_with_an_incomplete_member_table_passes(seed):
     assert run_seed(seed).failures == []
 
 
+@pytest.mark.parametrize("seed", [5005, 5060, 5237])
+def test_a_seed_whose_storm_failed_with_late_signatures_passes(seed):
+    assert run_seed(seed, late_signature_share=0.2).failures == []
+
+
 def test_a_seed_that_failed_with_cluster_trees_passes():
     assert run_seed(1180, aggregation_mode="cluster-parents").failures == []
 

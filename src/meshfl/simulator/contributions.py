@@ -13,7 +13,7 @@ from pyroaring import BitMap
 
 from meshfl.protocol.history import Collect, Commit, Decide, Propose, Save
 from meshfl.protocol.index_sets import decode_indexes
-from meshfl.protocol.records import HOLDER_COUNT
+from meshfl.protocol.records import HOLDER_COUNT, get_cluster_number
 from meshfl.rounds.sampling import compute_training_stride, is_sampled
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
 from meshfl.simulator.simulation import Simulation
@@ -62,11 +62,12 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
     # A later version may repeat a model, so each is judged by the first epoch that committed it.
     decided = [records[event.epoch_hash] for event in events if isinstance(event, Decide)]
     first_records = {
-        (head.cluster_id, head.model_hash): record
+        (get_cluster_number(head.cluster_id), record.min_version, head.model_hash): record
         for record in reversed(decided)
         for head in record.heads
         if head.version == record.epoch
     }
+    min_versions = {record.epoch: record.min_version for record in decided}
     voters = {e.epoch_hash: decode_indexes(e.voters) for e in events if isinstance(e, Collect)}
     members: dict[Commit, BitMap] = defaultdict(BitMap)
     for entry in simulation.entries:
@@ -79,7 +80,11 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
             continue
         weights = Counter(np.frombuffer(model, np.uint32, offset=_DIGEST_BYTES).tolist())
         [(device, weight)] = weights.most_common(1)
-        record = first_records[save.cluster_id, save.model_hash]
+        number = get_cluster_number(save.cluster_id)
+        record = first_records[number, min_versions[save.version], save.model_hash]
+        if all(head.cluster_id != save.cluster_id for head in record.heads):
+            # A generation has renamed the cluster since, and repeats the model.
+            continue
         parent = records[record.parent_hash]
         parent_count, new_count = (
             sum(head.member_count for head in heads if head.cluster_id == save.cluster_id)
