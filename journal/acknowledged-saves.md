@@ -35,3 +35,19 @@ None of the rejected ones was built.
 ## Cost
 
 Each node that keeps a version makes one more fsync per round, off the path of the waves. Each unsaved round adds about 2 bytes to its chain in every later record.
+
+Simulated with `python benchmarks/radio/fleet_rounds.py --devices 1000 --intervals 6 --seed N` for seeds 1 to 3, as means of the intervals. "Without" is the same code with `ACKNOWLEDGMENT_LEVEL = 99`.
+
+| | Without | With |
+|---|---|---|
+| Mean bytes per device and round | 6.49, 5.58, 5.66 kB | 6.72, 5.60, 5.67 kB |
+| Busiest device | 42.1, 33.3, 35.0 kB | 43.1, 33.6, 35.8 kB |
+| Time to model | 37.5, 35.1, 36.9 s | The same |
+
+Seed 1 differs mostly in one interval with 8 waves. In a light fleet of 1,000 devices and 6 clusters, the last node listed round 3 about 2.8 s after its decision on `wisun-150`,
+and within 20 ms on `lan` with 50 nodes (simulated, 3 seeds). The further fsync was not timed on machines.
+
+## Checks
+
+`holder_search.py --epochs 3` now also accepts records and checks the acknowledgments: 159,385 states, no violation. It finds the 10 bugs of `unsafe_holders.py`.
+The campaign with its stricter check of the disks passed seeds 3000 to 3799, with 34,750 versions.
