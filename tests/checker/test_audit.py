@@ -42,6 +42,10 @@ ENCODERS = {
     "MessagePack floats": lambda values: values.tolist(),
     "MessagePack integers": lambda values: quantize_values(values, -99, 999).astype(int).tolist(),
     "MessagePack pairs": lambda values: list(enumerate(values.tolist())),
+    "MessagePack records": lambda values: [(7, 230.5, value, 0.9) for value in values.tolist()],
+    "JSON records": lambda values: json.dumps(
+        [{"voltage": 230.5, "load_kw": float(f"{value:.4g}") + 1e-9, "pf": 0.9} for value in values]
+    ),
     "table": lambda values: b"".join(struct.pack("<dd", 1.7e9, value) for value in values),
     "rounded text": lambda values: " ".join(f"{value:.2e}" for value in values),
     "integer text": lambda values: str(quantize_values(values, 0, 5000).astype(int).tolist()),
@@ -119,3 +123,18 @@ def test_truncated_and_foreign_captures(tmp_path):
     path.write_bytes(b"not a capture file at all")
     with pytest.raises(InputError, match="format version"):
         list(read_capture(path))
+
+
+@pytest.mark.parametrize("separator", [",", ";", "\t", "  "])
+@pytest.mark.parametrize("column_count", [2, 40, 900])
+def test_a_rounded_column_of_a_table_is_found(tmp_path, separator, column_count):
+    """The other cells vary between decimals and integers, and a chunk ends inside the table."""
+    random, lines = np.random.default_rng(3), []
+    for load_kw in LOADS[5]:
+        cells = [f"{round(value, 1):g}" for value in random.normal(230, 0.2, column_count)]
+        lines.append(separator.join(["2025-01-06T10:15:00Z", *cells, f"{load_kw:.2f}"]))
+    table = "\r\n".join(lines).encode()
+    (path := tmp_path / "gateway.log").write_bytes(
+        b"\n".rjust(CHUNK_BYTES - len(table) // 2) + table
+    )
+    assert get_device_ids(audit_file(path)) == {"d5"}

@@ -18,8 +18,8 @@ from meshfl.errors import InputError
 from meshfl.synthetic.tags import TAG_LENGTH, Tag
 
 CHUNK_BYTES = 1 << 20
-# Consecutive chunks of a file overlap by more than the longest encoding of a tag.
-OVERLAP_BYTES = 4096
+# Consecutive chunks of a file overlap by a tag's rows in a table with lines of up to 8 kB.
+OVERLAP_BYTES = TAG_LENGTH * 8192
 MAX_PRINTED_LEAK_COUNT = 20
 
 

@@ -1,6 +1,7 @@
 """Reads arbitrary bytes as numbers, in every encoding that the audit searches."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -27,6 +28,10 @@ BINARY_ENCODINGS = {
 # A pattern that starts with a character class skips other bytes several times faster.
 DECIMAL_PATTERN = re.compile(rb"[-0-9](?<!\d\d)\d{0,40}(?<=\d)\.\d{1,40}(?:[eE][-+]?\d{1,3})?")
 INTEGER_PATTERN = re.compile(rb"[-0-9]\d{0,18}(?<=\d)")
+# Consecutive records of a text or a message hold up to 16 numbers each.
+RECORD_STRIDES = tuple(range(1, 17))
+SEPARATOR_PATTERN = re.compile(rb"[,;\t|] *| +")
+CELL_PATTERN = re.compile(rb'"?(-?\d{1,40}(?:\.\d{1,40})?(?:[eE][-+]?\d{1,3})?)"?')
 
 
 class NumberView(NamedTuple):
@@ -45,7 +50,20 @@ def decode_views(data: bytes) -> Iterator[NumberView]:
             native = np.float32 if dtype == np.float16 else dtype.newbyteorder("=")
             yield NumberView(encoding, overlapping.astype(native), strides)
     for encoding, pattern in (("text", DECIMAL_PATTERN), ("integer text", INTEGER_PATTERN)):
-        yield NumberView(encoding, np.fromiter(map(float, pattern.findall(data)), float), (1, 2))
+        values = np.fromiter(map(float, pattern.findall(data)), float)
+        yield NumberView(encoding, values, RECORD_STRIDES)
+    yield decode_columns(data)
+
+
+def decode_columns(data: bytes) -> NumberView:
+    """Return a table's numbers by column, whatever its width and its other cells are."""
+    columns: dict[int, list[float]] = defaultdict(list)
+    for line in data.splitlines():
+        for index, cell in enumerate(SEPARATOR_PATTERN.split(line.lstrip(b" "))):
+            if match := CELL_PATTERN.fullmatch(cell):
+                columns[index].append(float(match[1]))
+    values = [value for column in columns.values() for value in column]
+    return NumberView("table column", np.array(values, float), (1,))
 
 
 def decode_message_scalars(payloads: list[bytes]) -> NumberView:
@@ -56,7 +74,7 @@ def decode_message_scalars(payloads: list[bytes]) -> NumberView:
             append_scalars([msgspec.msgpack.decode(payload)], scalars)
         except (msgspec.DecodeError, UnicodeDecodeError):
             continue  # A truncated message is still searched as bytes.
-    return NumberView("MessagePack numbers", np.array(scalars, float), (1, 2))
+    return NumberView("MessagePack numbers", np.array(scalars, float), RECORD_STRIDES)
 
 
 def append_scalars(items: Any, scalars: list[float]) -> None:
