@@ -43,6 +43,17 @@ def test_an_archive_keeps_the_witnesses_of_a_model_in_each_boot():
     assert list(reduce_persist_events(history * 2, [])) == reduced * 2
 
 
+def test_an_archive_keeps_a_witness_that_stopped_between_the_candidate_and_its_commit():
+    last_epoch = remove_events(build_epoch(4), events.Commit | events.Train | events.Serve, [2])
+    entries = build_history() + last_epoch + build_entries(events.Stop(), [2], 4.5)
+    entries += build_epoch(5, [0, 1, 3, 4])[:-1]
+    own_entries = ([entry for entry in entries if entry.node == f"node-{n}"] for n in range(5))
+    reduced = [entry for history in own_entries for entry in reduce_persist_events(history, [])]
+    verdicts = verify_entries(entries), verify_entries(reduced)
+    assert [verdict.passed for verdict in verdicts] == [True, True]
+    assert verdicts[0].notes == verdicts[1].notes
+
+
 def write_archive(path, entries):
     reduced = reduce_persist_events([entry for entry in entries if entry.node == "node-1"], [])
     path.write_bytes(encode_results(FleetSettings(fleet_id="fleet"), merge_entries(reduced, 2), {}))

@@ -1,9 +1,9 @@
 """Reduces a history to what `verify` and `report` use.
 
 Each device keeps its events in their order, with three exceptions. Its Traffic events are summed.
-Its Persist events name only new models of its own clusters, since only a member can be a witness,
-and are dropped if they name nothing new. Equal events in one time window become one entry, at the
-time of the window's last entry. Less evidence of durability can fail a check but never pass one.
+Its Persist events name only new models, and none that is known to be of other clusters alone, since
+only a member can be a witness. They are dropped if they name nothing new. Equal events in one time
+window become one entry, at the time of the window's last entry.
 """
 
 from collections import Counter, defaultdict
@@ -42,7 +42,10 @@ def sum_traffic(entries: Sequence[Entry]) -> Iterator[Entry]:
 def find_possible_witnesses(
     entries: Iterable[Entry], versions: Iterable[Version]
 ) -> dict[str, BitMap]:
-    """Return, by model hash, the devices that ever belonged to a cluster with that model."""
+    """Return, by model hash, the devices that ever belonged to a cluster with that model.
+
+    A model of an unknown cluster has no entry. It may be a candidate that others have committed.
+    """
     members: dict[str | None, BitMap] = defaultdict(BitMap)
     model_clusters = {(version.model_hash.hex(), version.cluster_id) for version in versions}
     for entry in entries:
@@ -53,7 +56,7 @@ def find_possible_witnesses(
     witnesses: dict[str, BitMap] = defaultdict(BitMap)
     for model_hash, cluster_id in model_clusters:
         witnesses[model_hash] |= members[cluster_id]
-    return witnesses
+    return dict(witnesses)
 
 
 def reduce_persist_events(entries: Sequence[Entry], versions: Iterable[Version]) -> Iterator[Entry]:
@@ -74,7 +77,7 @@ def reduce_persist_events(entries: Sequence[Entry], versions: Iterable[Version])
             new_hashes = tuple(
                 name
                 for name in event.model_hashes
-                if device in witnesses[name] and device not in recorded[name]
+                if device in witnesses.get(name, (device,)) and device not in recorded[name]
             )
             if new_hashes or event.accepted_hash not in (None, accepted_hashes.get(device)):
                 groups[new_hashes].append(device)
