@@ -27,6 +27,7 @@ from meshfl.learning.signature import compute_signatures
 from meshfl.learning.stages import run_stages
 from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.coarse_readings import RepeatedSeries
 from meshfl.readings.fleet import open_fleet
 from meshfl.readings.series import Series
 from meshfl.report.central import build_windows, iterate_rounds
@@ -104,7 +105,7 @@ def create_score_observer(version, series):
 
     def score_device(row, stop):
         history = Series(series.first_step, series.values[row, :stop])
-        readings = live_accuracy.select_readings(history, step_seconds)
+        readings = live_accuracy.select_readings(RepeatedSeries(history), step_seconds)
         stages = readings and live_accuracy.score_forecasts(
             readings, 4, partial(replay_forecast, row)
         )

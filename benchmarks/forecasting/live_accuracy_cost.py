@@ -61,7 +61,7 @@ def main():
     model = train_model(workload)
 
     def score_device(device):
-        readings = select_readings(buffer.get_window(device), buffer.step_seconds)
+        readings = select_readings(buffer.build_repeated_window(device), buffer.step_seconds)
         replay_forecast = partial(workload.replay_forecast, device, model=model)
         return run_stages(score_forecasts(readings, arguments.horizon, replay_forecast))
 

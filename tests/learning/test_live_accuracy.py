@@ -14,7 +14,7 @@ def compute_scores(loads, horizon=4, step_seconds=900):
     buffer = create_buffer(loads, step_seconds)
     workload, scores = create_workload(buffer, horizon=horizon), []
     for device in range(len(loads)):
-        readings = select_readings(buffer.build_repeated_window(device).series, step_seconds)
+        readings = select_readings(buffer.build_repeated_window(device), step_seconds)
         replay_forecast = partial(workload.replay_forecast, device, model=None)
         scores.append(readings and run_stages(score_forecasts(readings, horizon, replay_forecast)))
     return scores
@@ -95,3 +95,11 @@ def test_faulty_readings_give_a_bounded_score():
     scores = compute_scores(loads)
     assert np.abs(scores).max() <= 4
     assert scores[1] == (0, 0, 0, pytest.approx(1, abs=0.2))
+
+
+def test_no_replayed_forecast_of_an_hourly_meter_has_seen_its_target():
+    hourly = np.float32(50 + 5 * np.random.default_rng(1).normal(size=(32, 14 * 24)))
+    loads = np.full((len(hourly), 4 * hourly.shape[1]), np.nan, np.float32)
+    loads[:, ::4] = hourly
+    expected = np.abs(np.diff(hourly[:, -25:])).mean() / 50
+    assert np.mean(compute_scores(loads), axis=0)[1] == pytest.approx(expected, rel=0.12)

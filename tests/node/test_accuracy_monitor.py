@@ -31,9 +31,11 @@ def request_score(monkeypatch, workload_horizon, has_own_cluster):
         workload=workload, buffer=buffer, accuracy_history=AccuracyHistory()
     )
 
+    writer = SimpleNamespace(store=SimpleNamespace(scan_prefix=lambda _: []))
+
     async def run_monitor():
         panel.requests[0] = None
-        task = asyncio.create_task(accuracy.AccuracyMonitor(host, forecasting).run())
+        task = asyncio.create_task(accuracy.AccuracyMonitor(host, forecasting, writer).run())
         while panel.requests and not task.done():
             await asyncio.sleep(0)
         assert not task.done(), task.exception()

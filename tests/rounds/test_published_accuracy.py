@@ -72,11 +72,15 @@ def test_small_and_invalid_rows_are_not_published():
 
 def test_the_history_spans_a_week_evenly():
     history, start = AccuracyHistory(), datetime(2025, 1, 1, tzinfo=UTC)
+    rows = {}
     for number in range(10 * 96):
         health = Health((), (), (), accuracy=encode_row(0, 3, number // 2 / 256))
         now = start + timedelta(minutes=15 * number)
-        history.add_report(HealthReport(health, number, 0, ("c1",)), now)
-    reports = history.list_reports()
+        rows |= history.add_report(HealthReport(health, number, 0, ("c1",)), now)
+    reports, restored = history.list_reports(), AccuracyHistory()
+    stored_rows = [(key, value) for key, value in rows.items() if value]
+    restored.load_reports(SimpleNamespace(scan_prefix=lambda _: stored_rows))
+    assert restored.list_reports() == reports
     times = [report.timestamp for report in reports]
     assert len(reports) <= MAX_HISTORY_LENGTH
     assert timedelta(days=6.7) < times[-1] - times[0] < timedelta(days=7)

@@ -26,6 +26,7 @@ from meshfl.learning.window import (
     find_readings,
 )
 from meshfl.protocol.accuracy import MAX_ERROR, Score
+from meshfl.readings.coarse_readings import RepeatedSeries
 from meshfl.readings.series import Series, SeriesBatch
 
 ORIGIN_COUNT = 8
@@ -47,13 +48,16 @@ class ScoredReadings(NamedTuple):
     series: Series
     step_seconds: int
     scored_count: int
+    # The steps that repeat the previous one, since the meter's interval is longer than a step.
+    repeated_steps: frozenset[int]
 
     def compute_hash(self) -> int:
         return hash((self.series.end_step, self.series.values.tobytes()))
 
 
-def select_readings(history: Series, step_seconds: int) -> ScoredReadings | None:
+def select_readings(window: RepeatedSeries, step_seconds: int) -> ScoredReadings | None:
     """Return None if over half of the newest day is missing, or if the sensor was new before it."""
+    history, is_repeat = window
     if not len(indexes := np.flatnonzero(find_readings(history.values))):
         return None
     block_steps = max(REFRESH_SECONDS // step_seconds, MIN_REFRESH_STEPS)
@@ -66,14 +70,18 @@ def select_readings(history: Series, step_seconds: int) -> ScoredReadings | None
         return None
     if find_new_sensors(values[:-scored_count], step_seconds):
         return None
-    return ScoredReadings(Series(first_step, values), step_seconds, scored_count)
+    repeated_steps = (
+        [] if is_repeat is None else (history.first_step + is_repeat.nonzero()[0]).tolist()
+    )
+    series = Series(first_step, values)
+    return ScoredReadings(series, step_seconds, scored_count, frozenset(repeated_steps))
 
 
 def score_forecasts(
     readings: ScoredReadings, horizon: int, replay_forecast: Callable[[int], Forecast | None]
 ) -> Stages[Score | None]:
     """`replay_forecast` forecasts from the readings before a step. Each call is one stage."""
-    series, step_seconds, scored_count = readings
+    series, step_seconds, scored_count, repeated_steps = readings
     [draws] = draw_private_noise(series.values[None], 2 + ORIGIN_COUNT * (1 + horizon))
     noise = draws[2:].reshape(ORIGIN_COUNT, -1)
     targets = series.clip_range(series.end_step - scored_count, series.end_step)
@@ -83,7 +91,11 @@ def score_forecasts(
     terms = np.full((len(Score._fields), ORIGIN_COUNT, horizon), np.nan, np.float32)
     for row, offset in enumerate(offsets.tolist()):
         yield
-        if forecast := replay_forecast(series.end_step - 1 - offset):
+        stop_step = series.end_step - 1 - offset
+        # A forecast from inside a reading's interval would have seen its first targets.
+        while stop_step in repeated_steps:
+            stop_step -= 1
+        if forecast := replay_forecast(stop_step):
             step = forecast.origin // step_seconds
             origin_kw = series.copy_range(step, step + 1).values
             actual_kw = targets.copy_range(step + 1, step + 1 + horizon).values

@@ -13,6 +13,7 @@ from meshfl.node.forecasting import Forecasting
 from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT
 from meshfl.protocol.accuracy import Score
 from meshfl.protocol.settings import FleetSettings
+from meshfl.storage.store_writer import StoreWriter
 
 POLL_SECONDS = 1.0
 # Scoring takes at most this share of a node's time, in steps of one forecast.
@@ -20,15 +21,18 @@ MAX_TIME_SHARE = 0.05
 
 
 class AccuracyMonitor:
-    def __init__(self, host: Host, forecasting: Forecasting) -> None:
-        self._host, self._forecasting = host, forecasting
+    def __init__(self, host: Host, forecasting: Forecasting, writer: StoreWriter) -> None:
+        self._host, self._forecasting, self._writer = host, forecasting, writer
+        forecasting.accuracy_history.load_reports(writer.store)
         # By device index, the readings and the settings of its score.
         self._score_keys: dict[int, tuple[int, FleetSettings]] = {}
 
     async def run(self) -> None:
         health, panel = self._host.health, self._host.health.accuracy_panel
         while True:
-            self._forecasting.accuracy_history.add_report(health.newest_report, datetime.now(UTC))
+            history = self._forecasting.accuracy_history
+            if rows := history.add_report(health.newest_report, datetime.now(UTC)):
+                self._writer.submit_batch(rows)
             if not panel.requests:
                 await asyncio.sleep(POLL_SECONDS)
                 continue
@@ -57,7 +61,7 @@ class AccuracyMonitor:
             return None
         workload = forecasting.workload
         settings = workload.settings
-        history = forecasting.buffer.build_repeated_window(index).series
+        history = forecasting.buffer.build_repeated_window(index)
         if (readings := select_readings(history, settings.step_seconds)) is None:
             return None
         key = readings.compute_hash(), settings

@@ -159,7 +159,8 @@ async def _serve(
             tasks.append(asyncio.create_task(huge_pages.collapse_heap(has_started)))
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
-            tasks.append(asyncio.create_task(AccuracyMonitor(node.host, node.forecasting).run()))
+            monitor = AccuracyMonitor(node.host, node.forecasting, node.state_writer)
+            tasks.append(asyncio.create_task(monitor.run()))
         if node.transport.suspension:
             tasks.append(asyncio.create_task(monitor_speed(node.driver, node.transport.suspension)))
         stop_conditions = [*mesh_tasks, *tasks, node.stopped]
