@@ -8,6 +8,12 @@ groups:
         for: 30m
         annotations:
           summary: "{{ $value }} devices of {{ $labels.instance }} are stale: {{ $labels.cause }}"
+      # This rule and those on other meshfl_fleet_* metrics cover the nodes that are not scraped.
+      - alert: MeshflFleetForecastsStale
+        expr: max by (job, region) (meshfl_fleet_problem_devices{problem="stale"}) > 0
+        for: 30m
+        annotations:
+          summary: "{{ $value }} devices have stale forecasts; see `meshfl status`"
       - alert: MeshflForecastErrorHigh
         # Hourly scores are noisy, so both sides are means. The week before yesterday is the
         # baseline. An error under 2% of the load alerts no one.
@@ -37,23 +43,31 @@ groups:
         for: 5m
         annotations:
           summary: "The node at {{ $labels.instance }} does not answer"
-      # Covers the nodes that Prometheus does not scrape.
+      - alert: MeshflRegionUnreachable
+        expr: min by (job, region) (meshfl_fleet_region_unreachable) == 1
+        for: 30m
+        annotations:
+          summary: "No scraped node is in the region {{ $labels.region }}, or reaches it"
       - alert: MeshflDevicesAbsent
         # Churn of 5% an hour keeps about 1% of the devices out of each round. Without a quorum,
         # no round counts the absent devices.
         expr: >-
-          max by (job) (meshfl_fleet_devices{state="absent"})
-          > 0.05 * max by (job) (meshfl_roster_size)
-          or min by (job) (meshfl_fleet_health_outdated) == 1
+          max by (job, region) (meshfl_fleet_devices{state="absent"})
+          > 0.05 * max by (job, region) (sum without (state) (meshfl_fleet_devices))
+          or min by (job, region) (meshfl_fleet_health_outdated) == 1
         for: 30m
         annotations:
-          summary: "Over 5% of the devices missed the last round, or no scraped node has rounds"
+          summary: "Over 5% of a region's devices missed the last round, or it has no rounds"
       - alert: MeshflChangeConflict
         expr: meshfl_change_conflict == 1
         annotations:
           summary: "The signed changes of {{ $labels.instance }} conflict; see `meshfl status`"
+      - alert: MeshflFleetChangeConflict
+        expr: max by (job, region) (meshfl_fleet_problem_devices{problem="change_conflict"}) > 0
+        annotations:
+          summary: "{{ $value }} devices report that signed changes conflict; see `meshfl status`"
       - alert: MeshflProposerFailed
-        expr: max by (job) (meshfl_fleet_problem_devices{problem="failed_proposer"}) > 0
+        expr: max by (job, region) (meshfl_fleet_problem_devices{problem="failed_proposer"}) > 0
         annotations:
           summary: "A proposer stepped down because its models kept failing; see `meshfl status`"
       - alert: MeshflCertificateExpiring
@@ -63,7 +77,8 @@ groups:
             The certificate of {{ $labels.instance }} expires within 90 days, or has expired;
             run `meshfl device renew`
       - alert: MeshflFleetCertificatesExpiring
-        expr: max by (job) (meshfl_fleet_problem_devices{problem="expiring_certificate"}) > 0
+        expr: >-
+          max by (job, region) (meshfl_fleet_problem_devices{problem="expiring_certificate"}) > 0
         annotations:
           summary: >-
             The certificates of {{ $value }} devices expire within 90 days; run `meshfl device renew`

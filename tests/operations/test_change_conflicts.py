@@ -125,6 +125,11 @@ def test_changes_on_both_sides_of_a_cut_are_reported_until_one_side_is_kept(crea
     wait_until(lambda: all(client.get_fleet().change_conflict for client in clients))
     fleet.wait_for_new_version(0, 1, 2)
     assert "signed changes conflict" in run_command("status", "--state", fleet.state).output
+    # Each node also learns of the conflicts that only other nodes see.
+    metric_name, labels = "meshfl_fleet_problem_devices", {"problem": "change_conflict"}
+    own_count = len(clients[0].list_devices())
+    wait_until(lambda: (get_metric(clients[0], metric_name, **labels) or 0) > own_count)
+    wait_until(lambda: "devices report that" in run_command("status", "--url", majority_url).output)
     with pytest.raises(ChangeConflictError):
         api.set_frozen(copy, True, urls=[minority_url])
 

@@ -25,12 +25,13 @@ def test_merge_adds_counts_and_keeps_the_worst_in_any_grouping():
             (1,) * 8,
             (DeviceProblem(index == 0, index, 0, False, 0, f"d{index}"),),
             ((index, f"d{index}"),),
+            change_conflict_count=index % 2,
         )
         for index in range(20)
     ]
     total = merge_health(parts)
     assert total == merge_health([merge_health(parts[start::3]) for start in range(3)])
-    assert total.counts == (20,) * 8
+    assert (total.counts, total.change_conflict_count) == ((20,) * 8, 10)
     assert [problem.device_id for problem in total.worst][:2] == ["d0", "d19"]
     assert (len(total.worst), len(total.relays)) == (MAX_WORST_COUNT, MAX_RELAY_COUNT)
     assert total.relays[0] == (19, "d19")

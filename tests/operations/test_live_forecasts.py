@@ -1,13 +1,9 @@
-"""Live accuracy on real nodes, its alerts, and the dashboard's charts of forecasts in Chromium."""
+"""Live accuracy on real nodes, and the dashboard's charts of forecasts in Chromium."""
 
 import json
-import shutil
-import subprocess
 from datetime import timedelta
-from pathlib import Path
 
 import numpy as np
-import pytest
 
 from meshfl.client.schema import Reading
 from meshfl.node.config import RATINGS_FILE
@@ -15,7 +11,6 @@ from tests.operations.dashboard_page import get_text, open_dashboard, search_dev
 from tests.support.running_fleet import get_metric
 from tests.support.waiting import wait_until
 
-ALERTS_PATH = Path(__file__).parents[2] / "deploy" / "forecast_alerts.yml"
 # By class, the vertical coordinates of the first line with it. They grow downward.
 HEIGHTS_SCRIPT = """
 const lines = [...document.querySelectorAll(`#${arguments[0]} polyline`)].toReversed();
@@ -60,7 +55,10 @@ def test_a_degradation_reaches_the_api_the_metrics_and_the_chart(browser, create
     metric = get_metric(clients[0], "meshfl_cluster_served_error", cluster_id=before.cluster_id)
     assert metric > 3 * before.served_error
 
-    # The page opens only now, so the earlier values come from the node's record.
+    fleet.stop_node(0)
+    fleet.start_node(0)
+    fleet.wait_for_new_version(0)
+    # The page opens only now, so the earlier values come from the node's stored record.
     with open_dashboard(browser, "--url", clients[0].url):
 
         def has_rising_chart():
@@ -79,9 +77,11 @@ def test_a_selected_device_shows_its_forecast_peak_and_rating(browser, create_fl
     rated, unrated = fleet.get_client(1).list_forecasts()
     rating_kw = round(0.5 * rated.peak_kw, 1)
     (fleet.get_directory(1) / RATINGS_FILE).write_text(json.dumps({rated.device_id: rating_kw}))
+    browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "Asia/Kathmandu"})
     with open_dashboard(browser, "--state", fleet.state):
         search_device(browser, rated.device_id)
         wait_for_text(browser, "forecast", "overload probability 100%")
+        assert get_text(browser, "forecast").count("GMT+5:45") == 2
         assert f"rating {rating_kw:g} kW" in get_text(browser, "forecast")
         assert "stale: " in get_text(browser, "forecast")
         heights = browser.execute_script(HEIGHTS_SCRIPT, "forecast")
@@ -95,25 +95,3 @@ def test_a_selected_device_shows_its_forecast_peak_and_rating(browser, create_fl
         wait_for_text(browser, "forecast", "No forecast: ")
         search_device(browser, "absent")
         wait_until(lambda: not get_text(browser, "forecast"))
-
-
-@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")
-def test_the_alerts_name_only_the_degraded_cluster(tmp_path):
-    # Hourly samples: both errors alternate between two values, and one triples after 8 days.
-    days = {"c1": ["0.08 0.16"] * 120, "c2": ["0.08 0.16"] * 96 + ["0.24 0.48"] * 24}
-    coverages = {"c1": "0.8x239", "c2": "0.8x191 0.3x47"}
-    series = [
-        {"series": f'meshfl_cluster_{name}{{job="meshfl",cluster_id="{key}"}}', "values": values}
-        for key in days
-        for name, values in (("served_error", " ".join(days[key])), ("coverage", coverages[key]))
-    ]
-    expected = [{"labels": '{cluster_id="c2"}', "value": 2}]
-    query = 'count by (cluster_id) (ALERTS{alertstate="firing"})'
-    checks = [
-        {"expr": query, "eval_time": time, "exp_samples": samples}
-        for time, samples in (("12h", []), ("191h", []), ("220h", expected))
-    ]
-    test = {"interval": "1h", "input_series": series, "promql_expr_test": checks}
-    content = {"rule_files": [str(ALERTS_PATH)], "evaluation_interval": "1h", "tests": [test]}
-    (tmp_path / "test.yml").write_text(json.dumps(content))
-    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)

@@ -62,7 +62,7 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
     print_regional_settings(status.regions, fleet)
     for alarm in list_alarms(status)[:MAX_ROW_COUNT]:
         print(f"Warning: {alarm}")
-    for notice in list_notices(fleet):
+    for notice in list_notices(fleet, status.regions):
         print(notice)
     if len(status.regions) > 1:
         print_regions(status.regions)
@@ -110,6 +110,8 @@ def print_regions(regions: Sequence[RegionStatus]) -> None:
 def describe_region(region: RegionStatus) -> str:
     if region.error:
         return f"unreachable: {region.error}"
+    if region.quorum_problem:
+        return f"paused: {region.quorum_problem}"
     if region.health is None or region.health_outdated:
         return f"unknown; on the queried nodes: {format_counts(region.state_counts)}"
     return format_health_counts(region.health)
@@ -151,11 +153,13 @@ def print_nodes(status: FleetStatus) -> None:
         status.nodes,
         key=lambda node: (not node.error, not node.disk_problem, "paused" not in node.state_counts),
     )
+    has_regions = len(status.regions) > 1
     print_first_rows(
-        ("Node", "URL", "Epoch", "Devices"),
+        ("Node", *["Region"] * has_regions, "URL", "Epoch", "Devices"),
         [
             (
                 node.name + (" (proposer)" if node.proposer_ids else ""),
+                *[node.region] * has_regions,
                 node.url,
                 node.epoch,
                 describe_node(node),

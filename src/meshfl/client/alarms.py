@@ -1,9 +1,11 @@
 """The lines that head `meshfl status` and the dashboard: faults, then the operator's actions."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from meshfl.client.schema import FleetHealth, FleetInfo
-from meshfl.client.status import MAX_NAME_COUNT, FleetStatus, format_names
+from meshfl.client.status import MAX_NAME_COUNT, FleetStatus, RegionStatus, format_names
+from meshfl.protocol.health import MAX_WORST_COUNT
 
 # Churn of 5% an hour keeps about 1% of the devices out of each round.
 ABSENT_ALARM_FRACTION = 0.05
@@ -63,6 +65,12 @@ def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[
             f"{health.failed_proposer_count:,} devices stepped down as the proposer because their "
             f"models kept failing{examples}; if the clusters train now, check those nodes"
         )
+    if health.change_conflict_count:
+        lines.append(
+            f"{health.change_conflict_count:,} devices report that signed changes conflict; end "
+            "that with `meshfl device publish --keep local` in the copy of the state directory "
+            "that is right"
+        )
     if health.expiring_certificate_count:
         lines.append(
             f"the certificates of {health.expiring_certificate_count:,} devices expire within "
@@ -71,15 +79,16 @@ def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[
     return lines
 
 
-def list_notices(fleet: FleetInfo) -> list[str]:
+def list_notices(fleet: FleetInfo, regions: Iterable[RegionStatus]) -> list[str]:
     """Describe a refused change or key, a pending level, the freeze and the newest rollbacks."""
     notices = [f"Refused change: {fleet.refusal}"] if fleet.refusal else []
-    if fleet.health and fleet.health.revoked_peers:
-        names = ", ".join(fleet.health.revoked_peers)
+    healths = [region.health for region in regions if region.health]
+    if names := ", ".join(sorted({name for health in healths for name in health.revoked_peers})):
         notices.append(f"Refused in the last day, with a revoked key: {names}")
     if fleet.pending_level is not None:
-        worst = fleet.health.worst_devices if fleet.health else []
-        names = ", ".join(d.device_id for d in worst if d.cause == "old_release")
+        worst = (device for health in healths for device in health.worst_devices)
+        old_ids = [device.device_id for device in worst if device.cause == "old_release"]
+        names = ", ".join(old_ids[:MAX_WORST_COUNT])
         notices.append(
             f"Protocol level {fleet.pending_level} waits for more upgraded devices"
             + (f", such as {names}" if names else "")

@@ -145,7 +145,8 @@ class FleetClient:
     def get_summaries(self, *, with_devices: bool = False) -> Summaries:
         """Return the summaries of `nodes`, and through them one of each other connected region."""
         summaries = self._get_own_summaries(with_devices)
-        names = [name for name, group in self.group_by_region(summaries).items() if not group]
+        groups = self.group_by_region(summaries)
+        names = [name for name, group in groups.items() if not sort_by_epoch(group)]
         return summaries | self._reach_regions(summaries, names, with_devices)
 
     def _reach_regions(

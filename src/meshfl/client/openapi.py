@@ -41,6 +41,10 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "id": ("Device identifier, percent-encoded", {"type": "string", "minLength": 1}),
     "model_hash": ("SHA-256 of the model", {"type": "string", "pattern": "^[0-9a-fA-F]{64}$"}),
     "devices": ("Add the per-device columns", {"type": "boolean", "default": False}),
+    "other_regions": (
+        "Add the health of the other regions, which the node then polls through the mesh",
+        {"type": "boolean", "default": True},
+    ),
     "limit": (
         "Return at most this many: the newest versions, or the next changes",
         {"type": "integer", "minimum": 0},
@@ -89,7 +93,7 @@ OPERATIONS = (
     Operation(
         "listAccuracy",
         "/v1/accuracy",
-        "The clusters' accuracy in the last week, or since the node's start; the oldest first",
+        "The clusters' accuracy in the last week, the oldest first",
         list[schema.AccuracyReport],
     ),
     Operation(
@@ -241,7 +245,7 @@ OPERATIONS = (
         request=certificates.CertificateDelivery,
         errors={502: "The proposer reports the device as absent"},
     ),
-    Operation("getMetrics", "/metrics", "Prometheus metrics", TEXT),
+    Operation("getMetrics", "/metrics", "Prometheus metrics", TEXT, query=("other_regions",)),
     Operation("getHealth", "/healthz", "Liveness", schema.Health),
     Operation(
         "getReadiness",

@@ -295,6 +295,8 @@ class FleetHealth(Struct, frozen=True):
     revoked_peers: list[str] = []
     # The clusters in which at least 3 devices have a score.
     accuracy: list[ClusterAccuracy] = []
+    # Devices whose node's signed changes conflict with those of a peer or of its epoch.
+    change_conflict_count: int = 0
 
 
 class FleetInfo(Struct, frozen=True):

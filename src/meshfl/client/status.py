@@ -29,6 +29,8 @@ class NodeStatus(Struct, frozen=True):
     proposer_ids: list[str] = []
     disk_problem: str | None = None
     change_conflict: str | None = None
+    # None in a fleet of one region, and for a node that is known only by its URL and is silent.
+    region: str | None = None
 
 
 class WaitingDevices(Struct):
@@ -62,6 +64,8 @@ class RegionStatus(Struct, frozen=True):
     health: FleetHealth | None = None
     health_outdated: bool = False
     changed_settings: dict[str, Any] = {}
+    # The devices' reason, if none of those on the nodes that responded has a quorum.
+    quorum_problem: str | None = None
 
 
 class FleetStatus(Struct, frozen=True):
@@ -162,7 +166,8 @@ def build_status(
     groups_by_node = {}
     for node, summary in summaries.items():
         if isinstance(summary, NodeError):
-            nodes.append(NodeStatus(node.name, node.url, summary.cause))
+            known_region = None if node.name == node.url else region_name or None
+            nodes.append(NodeStatus(node.name, node.url, summary.cause, region=known_region))
         elif fleet and summary.fleet_id != fleet.fleet_id:
             error = describe_other_fleet(summary)
             nodes.append(NodeStatus(summary.name, node.url, error, summary.epoch))
@@ -180,6 +185,7 @@ def build_status(
                     summary.proposer_ids,
                     summary.disk_problem,
                     summary.change_conflict,
+                    summary.region,
                 )
             )
     groups = [group for node_groups in groups_by_node.values() for group in node_groups]
@@ -195,6 +201,7 @@ def build_status(
         error = next((node.error for node in nodes if node.error), NO_NODE_CAUSE)
         region = RegionStatus(region_name or None, error)
     else:
+        reasons = (group.reason for group in groups if group.state != "stopped")
         region = RegionStatus(
             region_name or None,
             None,
@@ -205,9 +212,14 @@ def build_status(
             fleet.health,
             is_outdated,
             fleet.changed_settings,
+            next(reasons, None) if lacks_quorum(current) else None,
         )
     waiting = list_waiting(groups_by_node)
     return FleetStatus(fleet, state_counts, activity, waiting, nodes, is_outdated, [region])
+
+
+def build_unreachable_status(region_name: str, cause: str) -> FleetStatus:
+    return FleetStatus(None, {}, {}, [], [], regions=[RegionStatus(region_name, cause)])
 
 
 def join_statuses(statuses: Sequence[FleetStatus]) -> FleetStatus:

@@ -82,7 +82,9 @@ class DeviceTable:
         self.device_ids = list(device_ids)
         self.rows = {device_id: row for row, device_id in enumerate(self.device_ids)}
         self.cluster_indexes: dict[str | None, int] = {None: 0}
-        self.are_heads_current = False
+        # The regions in which a queried node follows the epochs.
+        self.current_regions: set[str | None] = set()
+        self._node_regions: dict[str, str | None] = {}
         self.mean_sent_bytes = 0.0
         self.traffic_period_seconds = MIN_TRAFFIC_PERIOD_SECONDS
         self._period_start_time = -math.inf
@@ -170,7 +172,7 @@ class DeviceTable:
             cluster_id=list(self.cluster_indexes)[cluster],
             serving=serving,
             lag_rounds=lag_rounds,
-            is_lag_exact=self.are_heads_current,
+            is_lag_exact=self._node_regions.get(node_name or "") in self.current_regions,
             sent_bytes=sent_bytes,
             load_ratio=sent_bytes / max(self.mean_sent_bytes, 1),
         )
@@ -205,6 +207,7 @@ class DeviceTable:
     def _update_node(self, summary: NodeSummary) -> None:
         if summary.devices is None:
             return
+        self._node_regions[summary.name] = summary.region
         rows = self._get_rows(summary.devices.device_ids)
         group_indexes = np.array(summary.devices.group_indexes, np.intp)
         states = [STATES.index(group.state) for group in summary.groups]

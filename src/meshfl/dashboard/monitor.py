@@ -11,15 +11,17 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.client.alarms import list_alarms, list_notices
+from meshfl.client.fleet import SLOW_ROUTE_SECONDS, FleetClient, query_status
 from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.region_poller import RegionPoller
+from meshfl.client.regions import RegionLoop
 from meshfl.client.schema import DeviceLookup, FleetInfo, Forecast, NodeSummary
-from meshfl.client.status import FleetStatus
+from meshfl.client.status import FleetStatus, build_unreachable_status, join_statuses
 from meshfl.dashboard.accuracy import AccuracyTracker, ErrorPoint
 from meshfl.dashboard.clusters import ClusterDetails, ClusterTracker
 from meshfl.dashboard.devices import STATES, DeviceTable, DeviceView, has_current_device
 from meshfl.dashboard.inventory import Inventory
 from meshfl.errors import InputError
-from meshfl.protocol.regions import Region
 
 MIN_POLL_INTERVAL_SECONDS = 2.0
 # Lengthens the poll interval on large fleets, which bounds the load on their nodes.
@@ -27,6 +29,7 @@ MAX_POLLED_DEVICES_PER_SECOND = 40_000
 # A page must tell a slow poll from a frozen server, so it gets the old snapshot after this long.
 MAX_WAIT_SECONDS = 2.0
 BUSIEST_DEVICE_COUNT = 8
+FIRST_POLL_CAUSE = "no response through the mesh yet"
 
 
 class Snapshot(Struct, frozen=True):
@@ -35,6 +38,10 @@ class Snapshot(Struct, frozen=True):
     notices: list[str]
     # The last known epoch, which outlasts `status.fleet` when no node responds.
     fleet: FleetInfo | None
+    # Every node of the fleet is queried, not only gateways.
+    has_all_nodes: bool
+    # By cluster; None in a fleet of one region.
+    cluster_regions: dict[str, str | None]
     details: dict[str, ClusterDetails]
     errors: dict[str, list[ErrorPoint]]
     busiest_devices: list[DeviceView]
@@ -66,8 +73,9 @@ class FleetMonitor:
         self._table_id = secrets.token_hex(8)
         self._fleet: FleetInfo | None = None
         # By region.
-        self._clusters: dict[str | None, ClusterTracker] = defaultdict(ClusterTracker)
-        self._accuracy: dict[str | None, AccuracyTracker] = defaultdict(AccuracyTracker)
+        self._clusters: dict[str, ClusterTracker] = defaultdict(ClusterTracker)
+        self._accuracy: dict[str, AccuracyTracker] = defaultdict(AccuracyTracker)
+        self._region_poller = RegionPoller()
         # The nodes that responded to the last poll, by their own names.
         self._nodes: dict[str, NodeClient] = {}
         self._snapshot: Snapshot | None = None
@@ -126,16 +134,19 @@ class FleetMonitor:
             summaries, status.fleet, now, "unreachable" if has_outage else "unknown"
         )
         devices.mark_removed_rows(summaries, status.regions, self._inventory.revoked_ids)
-        current_regions = {s.region for s in summaries if has_current_device([s])}
-        devices.are_heads_current = not status.health_outdated and all(
-            region.region in current_regions for region in status.regions
-        )
+        devices.current_regions = {s.region for s in summaries if has_current_device([s])} - {
+            region.region for region in status.regions if region.health_outdated
+        }
         self._fleet = status.fleet or self._fleet
         self._snapshot = Snapshot(
             status=status,
             alarms=list(filter(None, [*list_alarms(status), self._inventory.problem])),
-            notices=list_notices(self._fleet) if self._fleet else [],
+            notices=list_notices(self._fleet, status.regions) if self._fleet else [],
             fleet=self._fleet,
+            has_all_nodes=self._has_all_nodes,
+            cluster_regions={
+                k: name or None for name, t in self._clusters.items() for k in t.details
+            },
             details={k: v for t in self._clusters.values() for k, v in t.details.items()},
             errors={k: v for t in self._accuracy.values() for k, v in t.errors.items()},
             busiest_devices=devices.list_busiest(BUSIEST_DEVICE_COUNT),
@@ -147,35 +158,60 @@ class FleetMonitor:
             poll_unix_seconds=time.time(),
         )
         interval_seconds = len(devices.rows) / MAX_POLLED_DEVICES_PER_SECOND
-        if any(node.route for node in self._nodes.values()):
-            # Each poll crosses the mesh, and a region's health changes once per round.
-            interval_seconds = max(interval_seconds, summaries[0].round_interval_seconds / 2)
         self._expiry_time = now + max(MIN_POLL_INTERVAL_SECONDS, interval_seconds)
 
     def _poll_nodes(self) -> tuple[FleetStatus, list[NodeSummary]]:
+        """Return the summaries of the queried nodes alone, also if they lead to other regions."""
         self._inventory.reload_if_changed()
-        summaries = self._inventory.client.get_summaries(with_devices=True)
-        status = self._inventory.client.get_status(summaries)
-        if status.fleet is None:
-            self._nodes = {}
-            return status, []
-        fleet_ids = {region.fleet_id for region in status.regions}
+        client = self._inventory.client
+        groups = client.group_by_region(FleetClient(client.nodes).get_summaries(with_devices=True))
+        statuses = RegionLoop(groups).map_regions(
+            lambda name: query_status(name, groups[name]), is_concurrent=True
+        )
+        fleet_ids = {status.fleet.fleet_id for status in statuses.values() if status.fleet}
         current = {
             node: summary
-            for node, summary in summaries.items()
+            for group in groups.values()
+            for node, summary in group.items()
             if isinstance(summary, NodeSummary) and summary.fleet_id in fleet_ids
         }
-        # A cluster whose members are all revoked stays in the epochs until the next partition.
-        fleet = replace(status.fleet, clusters=[c for c in status.fleet.clusters if c.member_count])
-        for region in status.regions:
-            own = {node: s for node, s in current.items() if s.fleet_id == region.fleet_id}
-            if own and region.epoch is not None:
-                prefix = Region(region.region or "").cluster_prefix
-                clusters = [c for c in fleet.clusters if c.cluster_id.startswith(prefix)]
-                part = replace(fleet, epoch=region.epoch, clusters=clusters, health=region.health)
-                # A region's histories would occupy the radio of each region on its route.
-                direct = {node: summary for node, summary in own.items() if not node.route}
-                self._clusters[region.region].update_details(part, {**direct})
-                self._accuracy[region.region].update_errors(part, direct)
+        if current and not self._has_all_nodes:
+            statuses |= self._poll_other_regions(statuses, current)
+        for name, status in statuses.items():
+            if status.fleet is None:
+                continue
+            # A cluster whose members are all revoked stays in the epochs until the next partition.
+            clusters = [cluster for cluster in status.fleet.clusters if cluster.member_count]
+            fleet = replace(status.fleet, clusters=clusters)
+            statuses[name] = replace(status, fleet=fleet)
+            # A far region has none. Its histories would occupy the radio of each region on the way.
+            own = {node: s for node, s in current.items() if s.fleet_id == fleet.fleet_id}
+            self._clusters[name].update_details(fleet, {**own})
+            self._accuracy[name].update_errors(fleet, own)
         self._nodes = {summary.name: node for node, summary in current.items()}
-        return replace(status, fleet=fleet), list(current.values())
+        return join_statuses(list(statuses.values())), list(current.values())
+
+    def _poll_other_regions(
+        self, statuses: dict[str, FleetStatus], summaries: dict[NodeClient, NodeSummary]
+    ) -> dict[str, FleetStatus]:
+        """Any node of a border may answer for its region, so its own devices are left out."""
+        names = [name for name, status in statuses.items() if name and status.fleet is None]
+        gateways = {summary.region: node for node, summary in summaries.items() if summary.region}
+        # Each poll crosses the mesh, and a region's health changes once per round.
+        round_seconds = min(summary.round_interval_seconds for summary in summaries.values())
+        polled = self._region_poller.poll_regions(
+            gateways, names, round_seconds / 2, SLOW_ROUTE_SECONDS
+        )
+        results = {}
+        for name in names:
+            status = polled.get(name) or build_unreachable_status(name, FIRST_POLL_CAUSE)
+            node_names = [f"a node of region {name!r}"]
+            results[name] = replace(
+                status,
+                state_counts={},
+                activity={},
+                waiting=[replace(e, node_names=node_names) for e in status.waiting if e.is_fault],
+                nodes=statuses[name].nodes,
+                regions=[replace(region, state_counts={}) for region in status.regions],
+            )
+        return results

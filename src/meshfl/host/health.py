@@ -61,6 +61,7 @@ class HostHealth:
         self.get_shared_status = self._get_status = get_status
         # The nodes whose revoked certificates this node has recently refused.
         self.revoked_peers: tuple[str, ...] = ()
+        self.has_change_conflict = False
         # By device, the count of epochs and of sent bytes at its previous assessment.
         self._traffic_marks: dict[int, tuple[int, int]] = {}
         self._logged_forks: deque[str] = deque(maxlen=RECENT_FORK_COUNT)
@@ -132,6 +133,7 @@ class HostHealth:
             _OWN_RELEASE_COUNTS,
             self.revoked_peers,
             self.accuracy_panel.report_device(spec.index, status, head),
+            int(self.has_change_conflict),
         )
         return HealthGroup(health, pending)
 

@@ -150,6 +150,7 @@ class Node:
             self.credentials.reload_certificate()
             self.renewals.delete_revoked(self.changes.is_revoked)
             self.host.health.revoked_peers = self.transport.list_revoked_peers()
+            self.host.health.has_change_conflict = bool(self.describe_change_conflict())
             for store in self._stores:
                 store.is_log_restart_paused = is_being_copied(store.path)
             if (roster := self.get_roster()) is not None:
@@ -300,7 +301,9 @@ class Node:
             router.remove_link(link)
         for link in links:
             router.add_link(link)
-        peers = self.changes.foreign_nodes = borders.get_peers(links, self.config.border_peers)
+        peers = borders.get_peers(links, self.config.border_peers)
+        # A node stays in its region after the removal of its last link to this one.
+        self.changes.foreign_nodes = {*self.changes.foreign_nodes, *peers}
         self.transport.set_border_peers(peers)
 
     def _follow_new_term(self, now: float) -> None:

@@ -3,7 +3,7 @@
 from array import array
 from bisect import insort
 from collections import defaultdict
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from dataclasses import dataclass
 from operator import attrgetter
 
@@ -82,7 +82,7 @@ class ChangeLog(ChangeChain):
         # As `initial_devices`, for the nodes that no change needs to have named.
         self.provisioned_devices: Mapping[str, tuple[int, int]] = {}
         # Nodes of other regions, whose certificates grant the indexes of those.
-        self.foreign_nodes: Container[str] = ()
+        self.foreign_nodes: Collection[str] = ()
 
     def add_change(self, signed_change: bytes, *, is_stored: bool = False) -> Change | None:
         term, change = self.term, super().add_change(signed_change, is_stored=is_stored)

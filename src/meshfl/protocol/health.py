@@ -76,6 +76,8 @@ class Health(WireStruct, frozen=True):
     revoked_peers: Annotated[tuple[str, ...], Meta(max_length=MAX_REVOKED_PEER_COUNT)] = ()
     # The rows of protocol.accuracy, by the cluster indexes of the wave's head.
     accuracy: Annotated[bytes, Meta(max_length=MAX_ACCURACY_BYTES)] = b""
+    # The devices whose node knows of conflicting signed changes. Release 0.5.0 drops this count.
+    change_conflict_count: Count = 0
 
 
 class HealthGroup(WireStruct, frozen=True):
@@ -103,6 +105,7 @@ def merge_health(parts: Sequence[Health]) -> Health:
         _merge_release_counts(parts),
         tuple(sorted(revoked_peers)[:MAX_REVOKED_PEER_COUNT]),
         merge_accuracy([part.accuracy for part in parts]),
+        sum(part.change_conflict_count for part in parts),
     )
 
 

@@ -41,12 +41,16 @@ function assignPaletteIndexes(clusterIds) {
   }
 }
 
-// By snapshot: the label of each current cluster's color. With several regions, that is its group.
+// By snapshot: the label of each current cluster's color. With several regions, that is its
+// group, which has the name of one of its clusters, or of one that has ended.
 const colorLabels = new WeakMap();
+
+export const getGroupLabel = ({ status }, { group_id }) =>
+  status.regions.length > 1 && group_id ? `group ${group_id}` : null;
 
 function getColorLabels(snapshot) {
   if (!colorLabels.has(snapshot)) {
-    const getLabel = (cluster) => (snapshot.status.regions.length > 1 && cluster.group_id) || cluster.cluster_id;
+    const getLabel = (cluster) => getGroupLabel(snapshot, cluster) ?? cluster.cluster_id;
     const labels = new Map((snapshot.fleet?.clusters ?? []).map((cluster) => [cluster.cluster_id, getLabel(cluster)]));
     assignPaletteIndexes([...new Set(labels.values())]);
     colorLabels.set(snapshot, labels);

@@ -2,7 +2,7 @@
 
 import { createChart, createForecastChart } from "./chart.js";
 import { getClusterColor } from "./colors.js";
-import { createColorLabel, createElement, markProblem, renderTable, setContent } from "./panels.js";
+import { createColorLabel, createElement, getCurrentHealth, markProblem, renderTable, setContent } from "./panels.js";
 
 // As in the alert rules of deploy/forecast_alerts.yml.
 const DEGRADED_RATIO = 2;
@@ -10,9 +10,9 @@ const MIN_COVERAGE = 0.5;
 
 const formatPercent = (share, digits = 1) => `${(100 * share).toFixed(digits)}%`;
 const formatLoad = (load) => `${load.toLocaleString("en", { maximumSignificantDigits: 4 })} kW`;
-const formatTime = (unixSeconds) =>
+const formatTime = (unixSeconds, timeZoneName) =>
   new Date(1000 * unixSeconds).toLocaleString([], {
-    month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", hourCycle: "h23",
+    month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", hourCycle: "h23", timeZoneName,
   });
 
 // A score stands until the next one, so the newest extends to `endSeconds`.
@@ -26,33 +26,47 @@ function createErrorChart(points, endSeconds) {
     [1, 2].map((column) => extended.map((point) => [point[0], point[column]])),
     { range: [extended[0][0], extended.at(-1)[0]], format: formatTime },
     { range: [0, highest], format: formatPercent },
-    "Mean absolute error, as a share of the mean load. Solid: served. Dashed: repeating the last reading.",
+    "Mean absolute error, as a share of the mean load. Solid: served. Dashed: repeating the last reading. " +
+      `Times are in ${new Intl.DateTimeFormat().resolvedOptions().timeZone}.`,
     260,
   );
 }
 
+function listScoreCells(snapshot, row) {
+  const points = snapshot.errors[row.cluster_id] ?? [];
+  const errors = points.map((point) => point[1]).sort((first, second) => first - second);
+  const isDegraded = row.served_error > DEGRADED_RATIO * Math.max(errors[errors.length >> 2], 0.01);
+  return [
+    createErrorChart(points, snapshot.poll_unix_seconds),
+    markProblem(formatPercent(row.served_error), isDegraded),
+    formatPercent(row.persistence_error),
+    `${row.bias > 0 ? "+" : ""}${formatPercent(row.bias)}`,
+    markProblem(formatPercent(row.coverage, 0), row.coverage < MIN_COVERAGE),
+    row.device_count,
+  ];
+}
+
+// Each cluster of the region gets its scores, or the reason why it has none.
+function listRegionRows(snapshot, region) {
+  if (region.error) return [[`region ${region.region}`, "Unknown: it is unreachable."]];
+  const health = getCurrentHealth(region);
+  const reason = health
+    ? "Under 3 of its devices have scored a day of forecasts yet."
+    : `Unknown: ${region.health ? "the last report of the health is outdated" : "no round has gathered the health yet"}.`;
+  const clusterIds = snapshot.status.fleet.clusters.map((cluster) => cluster.cluster_id);
+  return clusterIds
+    .filter((id) => snapshot.cluster_regions[id] === region.region)
+    .map((id) => {
+      const row = health?.accuracy.find((entry) => entry.cluster_id === id);
+      return [createColorLabel(getClusterColor(snapshot, id), id), ...(row ? listScoreCells(snapshot, row) : [reason])];
+    });
+}
+
 export function renderAccuracy(snapshot) {
-  const { fleet, health_outdated } = snapshot.status;
-  const isKnown = fleet && !health_outdated;
-  const rows = ((isKnown && fleet.health?.accuracy) || []).map((row) => {
-    const points = snapshot.errors[row.cluster_id] ?? [];
-    const errors = points.map((point) => point[1]).sort((first, second) => first - second);
-    const isDegraded = row.served_error > DEGRADED_RATIO * Math.max(errors[errors.length >> 2], 0.01);
-    return [
-      createColorLabel(getClusterColor(snapshot, row.cluster_id), row.cluster_id),
-      createErrorChart(points, snapshot.poll_unix_seconds),
-      markProblem(formatPercent(row.served_error), isDegraded),
-      formatPercent(row.persistence_error),
-      `${row.bias > 0 ? "+" : ""}${formatPercent(row.bias)}`,
-      markProblem(formatPercent(row.coverage, 0), row.coverage < MIN_COVERAGE),
-      row.device_count,
-    ];
-  });
+  const { fleet, regions } = snapshot.status;
+  const rows = fleet ? regions.flatMap((region) => listRegionRows(snapshot, region)) : [];
   const headers = ["Cluster", "Error (persistence dashed)", "Error", "Persistence", "Bias", "Coverage", "Devices"];
-  const emptyText = isKnown
-    ? "A cluster appears once 3 of its devices have scored a day of forecasts."
-    : "Unknown: the fleet's health is outdated.";
-  renderTable("accuracy", headers, rows, emptyText);
+  renderTable("accuracy", headers, rows, fleet ? "The fleet has no clusters yet." : "Unknown: no node responds.");
 }
 
 // `result` has a `forecast` or an `error`. Null clears the panel.
@@ -77,7 +91,7 @@ export function renderForecast(result) {
   const chart = createForecastChart(
     [forecast.load_kw, forecast.lower_kw, forecast.upper_kw].map(listPoints),
     levels,
-    { range: [times[0], times.at(-1) + stepSeconds], format: formatTime },
+    { range: [times[0], times.at(-1) + stepSeconds], format: (time) => formatTime(time, "short") },
     { range: [Math.min(...loads), Math.max(...loads)], format: formatLoad },
   );
   const createKey = (className, text) => createElement("span", { className: `key ${className}` }, text);

@@ -101,7 +101,10 @@ async function selectDevice(path, searchedId = null) {
     const lookup = await searchMesh(deviceId, expectedCount);
     if (selectionCount !== expectedCount) return;
     // Polls do not refresh it, since each query costs radio time.
-    if (lookup) return renderLookup(deviceId, lookup);
+    if (lookup) {
+      renderForecast({ error: "only the device's own node has it, and that node is not queried." });
+      return renderLookup(deviceId, lookup);
+    }
   }
   selectedRow = device?.row ?? null;
   if (device) showDevice(device);

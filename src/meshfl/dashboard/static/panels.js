@@ -1,7 +1,7 @@
 // Tables and labels. All content enters the page as text nodes, never as markup.
 
 import { createChart } from "./chart.js";
-import { getClusterColor } from "./colors.js";
+import { getClusterColor, getGroupLabel } from "./colors.js";
 
 const SHOWN_VERSION_COUNT = 5;
 const OVERLOAD_RATIO = 5;
@@ -100,9 +100,22 @@ function createChain(chain) {
   return createElement("span", { className: "chain" }, ...links);
 }
 
-function renderOverview({ fleet, status }) {
-  const { nodes, regions, state_counts } = status;
-  const formatState = (state) => (status.fleet ? formatCount(state_counts[state] ?? 0) : "unknown");
+export const getCurrentHealth = (region) => (region.health_outdated ? null : region.health);
+
+// The region's health stands in for the devices of the nodes that are not queried.
+function countRegionStates(region, hasAllNodes) {
+  const isCovered = !region.error && sumValues(region.state_counts) >= region.roster_size;
+  if (hasAllNodes || isCovered) return { counts: region.state_counts, isComplete: true };
+  const health = getCurrentHealth(region);
+  return { counts: (health ?? region).state_counts, isComplete: health !== null };
+}
+
+function renderOverview({ fleet, status, has_all_nodes }) {
+  const { nodes, regions } = status;
+  const parts = regions.map((region) => countRegionStates(region, has_all_nodes));
+  const formatTotal = (getCount) => formatCount(sumValues(parts.map(({ counts }) => getCount(counts))));
+  const prefix = parts.every((part) => part.isComplete) ? "" : "at least ";
+  const formatState = (state) => (status.fleet ? prefix + formatTotal((counts) => counts[state] ?? 0) : "unknown");
   const reachedCount = regions.filter((region) => !region.error).length;
   const figures = {
     ...(regions.length > 1
@@ -111,7 +124,7 @@ function renderOverview({ fleet, status }) {
     Clusters: fleet?.clusters.length,
     "Nodes available": `${nodes.filter((node) => !node.error).length} of ${nodes.length}`,
     Voters: fleet && formatCount(fleet.roster_size),
-    "Devices reporting": formatCount(sumValues(state_counts)),
+    "Devices reporting": formatTotal(sumValues),
     Training: formatState("training"),
     Paused: formatState("paused"),
   };
@@ -138,6 +151,7 @@ function renderClusters(snapshot) {
     return [
       createLines(
         createColorLabel(getClusterColor(snapshot, cluster.cluster_id), cluster.cluster_id),
+        ...[getGroupLabel(snapshot, cluster)].filter(Boolean),
         cluster.conductance?.toFixed(3),
       ),
       createLines(
@@ -199,22 +213,25 @@ function renderCertificates({ fleet }) {
   renderTable("certificates", headers, rows, "No cut is recorded.");
 }
 
-function renderNodes({ nodes }) {
+function renderNodes({ nodes, regions }) {
+  const listRegionCells = (cell) => (regions.length > 1 ? [cell] : []);
   const getProblem = (node) => node.error ?? node.disk_problem;
   const getSeverity = (node) => (getProblem(node) ? 2 : Number("paused" in node.state_counts));
   const rows = nodes
     .toSorted((first, second) => getSeverity(second) - getSeverity(first))
     .map((node) => [
       node.name + (node.proposer_ids.length ? " (proposer)" : ""),
+      ...listRegionCells(node.region),
       node.epoch,
       createStateCounts(node.state_counts),
       getProblem(node) && markProblem(getProblem(node), true),
     ]);
-  renderTable("nodes", ["Node", "Epoch", "Devices", "Problem"], rows, "");
+  renderTable("nodes", ["Node", ...listRegionCells("Region"), "Epoch", "Devices", "Problem"], rows, "");
 }
 
-function describeRegion({ error, health, health_outdated }) {
+function describeRegion({ error, health, health_outdated, quorum_problem }) {
   if (error) return markProblem(`unreachable: ${error}`, true);
+  if (quorum_problem) return markProblem(`paused: ${quorum_problem}`, true);
   if (!health || health_outdated) return "unknown";
   const counts = Object.entries({ ...health.state_counts, absent: health.absent_count });
   return createStateCounts(Object.fromEntries(counts.filter(([, count]) => count)));
@@ -224,8 +241,14 @@ function renderRegions({ regions }) {
   document.getElementById("region-section").hidden = regions.length < 2;
   const rows = [...regions]
     .sort((first, second) => !first.error - !second.error)
-    .map((row) => [row.region, row.epoch, row.roster_size && formatCount(row.roster_size), describeRegion(row)]);
-  renderTable("regions", ["Region", "Epoch", "Voters", "Health"], regions.length < 2 ? [] : rows, "");
+    .map((row) => [
+      row.region,
+      row.epoch,
+      row.roster_size && formatCount(row.roster_size),
+      describeRegion(row),
+      row.health && `${formatCount(Math.round(row.health.age_seconds))} s`,
+    ]);
+  renderTable("regions", ["Region", "Epoch", "Voters", "Health", "Age"], regions.length < 2 ? [] : rows, "");
 }
 
 function renderHealth({ fleet, health_outdated, regions }) {

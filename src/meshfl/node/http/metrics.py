@@ -6,12 +6,13 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import get_args
 
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from meshfl.client.schema import NodeSummary
-from meshfl.client.status import is_health_outdated, lacks_quorum
+from meshfl.client.status import RegionStatus, is_health_outdated, lacks_quorum
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.node.assembly import Node
 from meshfl.node.http.staleness import StaleCause, find_stale_causes
@@ -27,11 +28,57 @@ ACCURACY_DESCRIPTIONS = {
     "bias": "Mean of the forecast minus the reading, over the mean load.",
     "coverage": "Share of the readings within the 80% interval.",
 }
+HEALTH_DESCRIPTIONS = {
+    "fleet_region_unreachable": "1 if no node of the region answers this node through the mesh.",
+    "fleet_health_outdated": "1 if the node has no quorum, or its health reports are overdue.",
+    "fleet_health_age_seconds": "Time since the newest report arrived.",
+    "fleet_devices": "The whole fleet's devices by state.",
+    "fleet_problem_devices": "The same by problem.",
+    "fleet_release_devices": "The same by release.",
+    "fleet_revoked_peers": "Nodes, up to 5, refused for a revoked key in the last day.",
+    "fleet_busiest_relay_bytes": "Sent per round.",
+    **{f"cluster_{name}": description for name, description in ACCURACY_DESCRIPTIONS.items()},
+}
+
+
+def _list_health_samples(region: RegionStatus) -> Iterator[tuple[str, dict[str, str], float]]:
+    """Yield names, labels and values. Counts that are not current are omitted."""
+    if region.region:
+        yield "fleet_region_unreachable", {}, bool(region.error)
+    if region.error:
+        return
+    is_outdated = region.health_outdated or bool(region.quorum_problem)
+    yield "fleet_health_outdated", {}, is_outdated
+    if (health := region.health) is None:
+        return
+    yield "fleet_health_age_seconds", {}, health.age_seconds
+    yield "fleet_problem_devices", {"problem": "fork"}, health.fork_count
+    if is_outdated:
+        return
+    for state, count in (*health.state_counts.items(), ("absent", health.absent_count)):
+        yield "fleet_devices", {"state": state}, count
+    for problem, count in (
+        ("lagging", health.lagging_count),
+        ("stale", health.stale_count),
+        ("failing_disk", health.failing_disk_count),
+        ("expiring_certificate", health.expiring_certificate_count),
+        ("failed_proposer", health.failed_proposer_count),
+        ("change_conflict", health.change_conflict_count),
+    ):
+        yield "fleet_problem_devices", {"problem": problem}, count
+    yield "fleet_revoked_peers", {}, len(health.revoked_peers)
+    for release, count in health.release_counts.items():
+        yield "fleet_release_devices", {"release": release}, count
+    relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)
+    yield "fleet_busiest_relay_bytes", {}, relay_bytes
+    for row in health.accuracy:
+        for name in ACCURACY_DESCRIPTIONS:
+            yield f"cluster_{name}", {"cluster_id": row.cluster_id}, getattr(row, name)
 
 
 class NodeCollector(Collector):
-    def __init__(self, node: Node, summary: NodeSummary) -> None:
-        self._node, self._summary = node, summary
+    def __init__(self, node: Node, summary: NodeSummary, other_regions: list[RegionStatus]) -> None:
+        self._node, self._summary, self._other_regions = node, summary, other_regions
         self._staleness_metrics: list[Metric] = []
 
     def collect(self) -> Iterator[Metric]:
@@ -42,42 +89,21 @@ class NodeCollector(Collector):
         yield from self._collect_fleet_health()
 
     def _collect_fleet_health(self) -> Iterator[Metric]:
-        fleet, summaries = build_fleet_info(self._node), [self._summary]
+        """In a fleet of several regions, each sample has the label `region`."""
+        node, summaries = self._node, [self._summary]
+        fleet = build_fleet_info(node)
         is_outdated = lacks_quorum(summaries) or is_health_outdated(fleet, summaries)
-        description = (
-            "1 if the node has no quorum, or its reports of the fleet's health are overdue."
-        )
-        yield GaugeMetricFamily("meshfl_fleet_health_outdated", description, is_outdated)
-        if (health := fleet.health) is None:
-            return
-        description = "Time since the newest report arrived."
-        yield GaugeMetricFamily("meshfl_fleet_health_age_seconds", description, health.age_seconds)
-        if is_outdated:
-            forks = {"fork": self._node.host.health.count_forked_devices()}
-            yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", forks)
-            return
-        states: dict[str, int] = dict(health.state_counts.items(), absent=health.absent_count)
-        yield _build_gauge("fleet_devices", "The whole fleet's devices by state.", "state", states)
-        problems = {
-            "lagging": health.lagging_count,
-            "stale": health.stale_count,
-            "failing_disk": health.failing_disk_count,
-            "expiring_certificate": health.expiring_certificate_count,
-            "fork": health.fork_count,
-            "failed_proposer": health.failed_proposer_count,
-        }
-        yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", problems)
-        description = "Nodes, up to 5, that tried to connect with a revoked key in the last day."
-        yield GaugeMetricFamily(
-            "meshfl_fleet_revoked_peers", description, len(health.revoked_peers)
-        )
-        releases = health.release_counts
-        yield _build_gauge("fleet_release_devices", "The same by release.", "release", releases)
-        relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)
-        yield GaugeMetricFamily("meshfl_fleet_busiest_relay_bytes", "Sent per round.", relay_bytes)
-        for name, description in ACCURACY_DESCRIPTIONS.items():
-            samples = {row.cluster_id: getattr(row, name) for row in health.accuracy}
-            yield _build_gauge(f"cluster_{name}", description, "cluster_id", samples)
+        if (health := fleet.health) and is_outdated:
+            health = replace(health, fork_count=node.host.health.count_forked_devices())
+        own_region = RegionStatus(fleet.region, health=health, health_outdated=is_outdated)
+        gauges: dict[str, Metric] = {}
+        for region in (own_region, *self._other_regions):
+            region_label = {"region": region.region} if region.region else {}
+            for name, labels, value in _list_health_samples(region):
+                if name not in gauges:
+                    gauges[name] = GaugeMetricFamily(f"meshfl_{name}", HEALTH_DESCRIPTIONS[name])
+                gauges[name].add_sample(gauges[name].name, labels | region_label, value)
+        yield from gauges.values()
 
     def _collect_counters(self) -> Iterator[Metric]:
         node, host = self._node, self._node.host.counters
@@ -162,8 +188,10 @@ class NodeCollector(Collector):
         ]
 
 
-async def encode_metrics(node: Node, summary: NodeSummary) -> bytes:
-    registry, collector = CollectorRegistry(), NodeCollector(node, summary)
+async def encode_metrics(
+    node: Node, summary: NodeSummary, other_regions: list[RegionStatus]
+) -> bytes:
+    registry, collector = CollectorRegistry(), NodeCollector(node, summary, other_regions)
     await collector.inspect_sensors()
     registry.register(collector)
     ProcessCollector(registry=registry)

@@ -147,6 +147,7 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
         release_counts=health.release_counts,
         revoked_peers=list(health.revoked_peers),
         accuracy=describe_accuracy(report),
+        change_conflict_count=health.change_conflict_count,
         busiest_relays=[schema.Relay(name, byte_count) for byte_count, name in health.relays],
     )
 

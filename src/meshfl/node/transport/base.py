@@ -233,9 +233,11 @@ class Transport(ABC):
         if certificate.name == self._config.name:
             raise ProtocolError("the peer has this node's own name")
         if self._changes.is_revoked(certificate):
-            # A retired key could certify any name, so only a known revoked key is reported.
-            if not self._credentials.is_retired(certificate) or self._changes.is_key_revoked(
-                certificate.name, certificate.key_serial
+            # A retired key could certify any name, and the certificate of another region's node
+            # grants that region's indexes. So only a key that is known here is reported.
+            if self._changes.is_key_revoked(certificate.name, certificate.key_serial) or (
+                certificate.name in self._config.peers
+                and not self._credentials.is_retired(certificate)
             ):
                 self._revoked_peer_times[certificate.name] = time.monotonic()
             raise ProtocolError(f"the certificate of {certificate.name} is revoked")

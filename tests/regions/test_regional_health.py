@@ -1,0 +1,50 @@
+"""What one gateway reports about other regions."""
+
+from contextlib import closing
+
+from tests.regions.support import TownFleet
+from tests.support.running_fleet import get_metric
+from tests.support.waiting import wait_until
+
+
+def test_the_metrics_of_one_gateway_cover_each_region(tmp_path):
+    bridges = [((0, 0), (1, 0)), ((0, 0), (2, 0))]
+    with closing(TownFleet(tmp_path, [4, 3, 5], 3, bridges)) as fleet:
+        fleet.start_all()
+        [gateway_node] = fleet.list_nodes("a")
+        gateway = fleet.get_client(gateway_node)
+
+        def count_training(region):
+            return get_metric(gateway, "meshfl_fleet_devices", region=region, state="training")
+
+        def get_unreachable(region):
+            return get_metric(gateway, "meshfl_fleet_region_unreachable", region=region)
+
+        wait_until(lambda: list(map(count_training, "abc")) == [4, 3, 5])
+        assert b'region="b"' not in gateway.send_request("GET", "/metrics?other_regions=false")
+        fleet.kill_nodes(*fleet.list_nodes("b"))
+        wait_until(lambda: list(map(get_unreachable, "abc")) == [0, 1, 0])
+        wait_until(lambda: list(map(count_training, "abc")) == [4, None, 5])
+        fleet.stop_node(gateway_node)
+        assert "Traceback" not in fleet.read_log(gateway_node)
+
+
+def test_a_former_border_peer_is_not_named_for_a_revoked_index_of_this_region(tmp_path):
+    bridges = [((0, member), (1, 0)) for member in range(4)]
+    with closing(TownFleet(tmp_path, [4, 4], 8, bridges)) as fleet:
+        fleet.start_all()
+        west_nodes, east_nodes = fleet.list_nodes("a"), fleet.list_nodes("b")
+        east_ids = [fleet.get_device_id(node) for node in east_nodes]
+        border_index = east_ids.index(fleet.towns[1][0])
+        # With one device per node, the nodes at one position have the same device index.
+        index = (border_index + 1) % 4
+        fleet.stop_node(east_nodes[index])
+        fleet.run_command("device", "revoke", east_ids[index])
+        west_id = fleet.get_device_id(west_nodes[index])
+        fleet.run_command("link", "remove", west_id, east_ids[border_index])
+        border_node = east_nodes[border_index]
+        fleet.wait_for_new_version(border_node)
+        assert f"node-{west_nodes[index]} is revoked" not in fleet.read_log(border_node)
+        assert not wait_until(
+            lambda: fleet.get_client(border_node).get_fleet().health
+        ).revoked_peers
