@@ -7,13 +7,50 @@ import socket
 from asyncio.staggered import staggered_race
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import Future
 from contextlib import ExitStack
 from functools import partial
+from threading import Thread
 from typing import TypeVar
 
 from meshfl.node.addresses import Address, parse_ip_address
 
 T = TypeVar("T")
+
+# The running lookups of this process.
+_lookups: dict[Address, Future[list[str]]] = {}
+
+
+def _query_hosts(address: Address) -> list[str]:
+    # getnameinfo keeps the zone of a link-local address.
+    flags = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
+    results = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
+    return [socket.getnameinfo(result[4], flags)[0] for result in results]
+
+
+def _start_lookup(address: Address) -> Future[list[str]]:
+    """Return the running lookup of `address`. Each address has its own thread.
+
+    In a pool, names that time out would delay the others, and libuv runs only 2 lookups at a time.
+    """
+    if running := _lookups.get(address):
+        return running
+    lookup = _lookups[address] = Future()
+    # A dial that times out then cannot cancel it for the others.
+    lookup.set_running_or_notify_cancel()
+    lookup.add_done_callback(lambda _: _lookups.pop(address))
+
+    def run_lookup() -> None:
+        try:
+            lookup.set_result(_query_hosts(address))
+        except (OSError, ValueError) as error:
+            lookup.set_exception(error)
+
+    try:
+        Thread(target=run_lookup, name="lookup", daemon=True).start()
+    except RuntimeError as error:
+        lookup.set_exception(socket.gaierror(socket.EAI_AGAIN, str(error)))
+    return lookup
 
 
 class Resolver:
@@ -27,10 +64,7 @@ class Resolver:
         """
         if parse_ip_address(address.host):
             return [address]
-        results = await asyncio.get_running_loop().getaddrinfo(*address, type=socket.SOCK_STREAM)
-        # getnameinfo keeps the zone of a link-local address.
-        flags = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
-        hosts = [socket.getnameinfo(result[4], flags)[0] for result in results]
+        hosts = await asyncio.wrap_future(_start_lookup(address))
         offset = self._resolution_counts[address] % len(hosts)
         self._resolution_counts[address] += 1
         return [Address(host, address.port) for host in hosts[offset:] + hosts[:offset]]
