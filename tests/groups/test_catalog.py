@@ -12,10 +12,10 @@ from meshfl.clustering.partition import decode_partition, decode_record, plan_pa
 from meshfl.clustering.renewal import plan_renewal
 from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.groups import catalog as catalog_module
-from meshfl.groups.catalog import list_group_ids, merge_entries
+from meshfl.groups.catalog import decode_catalog, list_group_ids, merge_entries
 from meshfl.groups.catalog_gossip import REFRESH_INTERVAL, CatalogGossip
-from meshfl.groups.wire.messages import CENTROID_BYTES, MAX_GROUP_COUNT, CatalogEntry
-from meshfl.protocol.records import build_epoch
+from meshfl.groups.wire.messages import CENTROID_BYTES, MAX_GROUP_COUNT, CatalogEntry, CatalogOffer
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from meshfl.simulator.light_fleet import compute_signature_pool
 
 MAX_AGE = 8
@@ -110,6 +110,17 @@ def test_an_entry_expires_only_after_its_cluster_has_ended(monkeypatch):
     line.run_epochs((MAX_AGE + 2) * REFRESH_INTERVAL)
     assert line.list_groups() == [{"new-c1"}, {"r1-c1"}, {"r1-c1"}]
     assert b"r0-c1" not in line.heads[0].record.catalog
+
+
+def test_a_cluster_that_has_grown_since_its_survey_names_its_group():
+    partitions = [build_partition(prefix, 0) for prefix in ("east-c", "west-c")]
+    [surveyed_count] = decode_partition(partitions[1]).member_counts
+    entry = ClusterEntry(Version("west-c1"), 4 * surveyed_count)
+    head, gossip = build_epoch(1, (), partitions[1], (entry,)), CatalogGossip()
+    east = build_epoch(1, (), partitions[0], ())
+    offered = decode_catalog(CatalogGossip().plan_catalog(east, east.partition))
+    gossip.receive_offer("east", CatalogOffer(offered, False), head)
+    assert list_group_ids(head.partition, gossip.plan_catalog(head, head.partition)) == ("west-c1",)
 
 
 def test_only_the_devices_of_an_adopted_kind_choose_its_cluster():

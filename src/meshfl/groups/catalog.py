@@ -19,6 +19,7 @@ from meshfl.clustering import parameters
 from meshfl.clustering.centroids import compute_centroids, measure_centroid_distances
 from meshfl.clustering.partition import decode_partition
 from meshfl.groups.wire.messages import MAX_GROUP_COUNT, Catalog, CatalogEntry
+from meshfl.protocol.records import Epoch
 
 # An entry ages by about 2 per region that it crosses, so it reaches 128 regions in a row. That of
 # an ended cluster lasts for up to 6 weeks.
@@ -44,10 +45,18 @@ def has_equal_groups(first: Catalog, second: Catalog) -> bool:
     return [replace(e, age=0) for e in first] == [replace(e, age=0) for e in second]
 
 
-def list_own_entries(partition: bytes) -> list[CatalogEntry]:
-    """The size class keeps a small change of a member count from renaming a group."""
+def list_own_entries(partition: bytes, head: Epoch) -> list[CatalogEntry]:
+    """The size class keeps a small change of a member count from renaming a group.
+
+    `partition` has only the counts of its survey, so those of `head` take precedence.
+    """
     rule = decode_partition(partition)
-    size_classes = (count.bit_length() for count in rule.member_counts)
+    counts = {entry.head.cluster_id: entry.member_count for entry in head.record.clusters}
+    if partition != head.partition:
+        counts = {}
+    size_classes = (
+        count.bit_length() for count in map(counts.get, rule.cluster_ids, rule.member_counts)
+    )
     return list(map(CatalogEntry, rule.cluster_ids, size_classes, compute_centroids(partition)))
 
 

@@ -49,7 +49,7 @@ class CatalogGossip:
         """Return the catalog of the record after `head`, which has `partition`."""
         is_new_interval = head.record.ancestor_count % REFRESH_INTERVAL == 0
         stored = age_catalog(decode_catalog(head.record.catalog), is_new_interval)
-        entries = [*list_own_entries(partition), *stored]
+        entries = [*list_own_entries(partition, head), *stored]
         for neighbor in self._neighbors.values():
             # An offer may just miss one record. An older one would keep its entries from aging.
             if head.number <= neighbor.arrival_number + 1:

@@ -50,7 +50,7 @@ class NeighborModels:
         """Yield at most one query for each of `regions`, after the commit of `epoch`."""
         queries = []
         group_ids = list_group_ids(epoch.partition, epoch.record.catalog)
-        for index, entry in enumerate(list_own_entries(epoch.partition)):
+        for index, entry in enumerate(list_own_entries(epoch.partition, epoch)):
             # Clusters take turns, which spreads their models over the rounds of an interval.
             first_round = averaging_interval + index * averaging_interval // len(group_ids)
             if entry.group_id in self._young_ids:
@@ -72,7 +72,7 @@ class NeighborModels:
     def answer_query(self, region: str, query: ModelQuery, head: Epoch) -> ModelOffer | None:
         if region in self._answered_regions or not head.partition:
             return None
-        entries = list_own_entries(head.partition)
+        entries = list_own_entries(head.partition, head)
         group_ids = list_group_ids(head.partition, head.record.catalog)
         centroids = b"".join(entry.centroid for entry in entries)
         [distances] = measure_centroid_distances(query.cluster.centroid, centroids)
