@@ -13,7 +13,12 @@ from meshfl.host.border_router import BorderRouter
 from meshfl.protocol.frames import decode_border_message
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.plan import REGION_SEED_STRIDE
-from tests.support.simulated_fleet import check_promises, cut_off_nodes, start_simulation
+from tests.support.simulated_fleet import (
+    check_promises,
+    cut_off_nodes,
+    set_paused,
+    start_simulation,
+)
 
 with_profiles = pytest.mark.parametrize("profile", ["lan", "wisun-150-imperfect"])
 
@@ -106,6 +111,38 @@ def test_a_kind_with_four_devices_in_a_region_is_found_through_the_catalog(monke
         run_rounds(simulation, 3)
         statuses = simulation.get_statuses(0).values()
         assert Counter(status.serving.cluster_id for status in statuses)["r1-c2"] == 4
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("is_frozen", [True, False], ids=["frozen", "no-majority"])
+@pytest.mark.parametrize("is_host_locked", [False, True])
+def test_a_lock_prevents_an_adoption_only_for_its_own_members(
+    monkeypatch, is_frozen, is_host_locked
+):
+    rare_indexes = range(7, 2000, 500)
+
+    def get_kind(region, index):
+        return 2 if region or index in rare_indexes else (0, 1, 3)[index % 3]
+
+    def get_cluster_ids():
+        return {index: status.cluster_id for index, status in simulation.get_statuses(0).items()}
+
+    assign_kinds(monkeypatch, get_kind)
+    with start_simulation(build_fleet("lan", 4000, 2000)) as simulation:
+        cut_off_nodes(simulation, simulation.operators[0].nodes)
+        run_rounds(simulation, 3)
+        former_ids = get_cluster_ids()
+        (host_id,) = {former_ids[index] for index in rare_indexes}
+        locked_id = host_id if is_host_locked else min(set(former_ids.values()) - {host_id})
+        members = [index for index, cluster_id in former_ids.items() if cluster_id == locked_id]
+        stopped = [index for index in members if index not in rare_indexes][: len(members) // 2 + 1]
+        set_paused(simulation, locked_id, stopped, is_frozen, True)
+        cut_off_nodes(simulation, [])
+        run_rounds(simulation, REFRESH_INTERVAL + 4)
+        moved = {index for index, key in get_cluster_ids().items() if key != former_ids[index]}
+        assert moved == (set() if is_host_locked else set(rare_indexes))
+        entries = simulation.get_hosts()[0].newest_epoch.record.clusters
+        assert len(entries) == 3 + (not is_host_locked)
     check_promises(simulation)
 
 

@@ -49,15 +49,23 @@ build_adoption_rule = lru_cache(maxsize=16)(AdoptionRule)
 
 
 def adopt_cluster(
-    partition: bytes, centroid: bytes, member_count: int, number: int | None = None
+    partition: bytes,
+    centroid: bytes,
+    member_count: int,
+    number: int | None = None,
+    locked: Collection[int] = (),
 ) -> bytes:
-    """Return `partition` with a further cluster, if it has room. `number` defaults to a new one."""
+    """Return `partition` with a further cluster, if it has room. `number` defaults to a new one.
+
+    The clusters with the indexes `locked` keep all their landmarks.
+    """
     record = decode_record(partition)
     cluster_count = len(record.cluster_numbers)
     if cluster_count >= parameters.MAX_CLUSTER_COUNT or len(record.labels) >= MAX_LANDMARK_COUNT:
         return partition
     number = record.next_number if number is None else number
     is_kept = ~_find_displaced_landmarks(partition, centroid)
+    is_kept |= np.isin(np.frombuffer(record.labels, np.uint8), list(locked))
 
     def select_rows(encoded: bytes) -> bytes:
         return np.frombuffer(encoded, np.uint8).reshape(len(is_kept), -1)[is_kept].tobytes()

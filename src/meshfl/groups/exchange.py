@@ -5,7 +5,7 @@ its messages through those. What arrives changes only what the root *proposes*: 
 further cluster, or a further candidate. The region's own quorum and validation then decide.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from meshfl.clustering.adoption import adopt_cluster
 from meshfl.groups.catalog import decode_catalog
@@ -70,8 +70,11 @@ class GroupExchange:
         elif offer := self.models.answer_query(region, message, self._get_head()):
             self._send_messages([(region, offer)])
 
-    def plan_adoptions(self) -> bytes | None:
-        """Return the head's partition with a cluster for each group that enough members fit."""
+    def plan_adoptions(self, locked: Collection[int]) -> bytes | None:
+        """Return the head's partition with a cluster for each group that enough members fit.
+
+        `locked` holds the indexes of the locked clusters.
+        """
         head = self._get_head()
         partition = head.partition
         for index, entry in enumerate(decode_catalog(head.record.catalog)):
@@ -79,7 +82,7 @@ class GroupExchange:
             age = head.number - self._adoption_numbers.get(entry.group_id, head.number)
             if member_count >= MIN_ADOPTED_COUNT and not 0 < age < ADOPTION_INTERVAL:
                 self._adoption_numbers[entry.group_id] = head.number
-                partition = adopt_cluster(partition, entry.centroid, member_count)
+                partition = adopt_cluster(partition, entry.centroid, member_count, locked=locked)
         return None if partition == head.partition else partition
 
     def plan_catalog(self, partition: bytes) -> bytes:

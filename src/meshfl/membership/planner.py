@@ -222,9 +222,10 @@ def list_locked_clusters(head: Epoch, record: ProposeRecord) -> list[int]:
 
 
 def may_adopt_clusters(head: Epoch, record: ProposeRecord, present_count: int) -> bool:
-    """As for a survey, a partition first gets a round, and a lock keeps its members."""
+    """As for a survey, a partition first gets a round, and `head` must show every lock."""
     is_settled = record.partition == head.partition and head.record.unsurveyed is None
-    is_locked = record.policy.is_frozen or list_locked_clusters(head, record)
+    has_new_lock = not select_locked_ids(record.clusters, record.policy) <= select_omitted_ids(head)
+    is_locked = record.policy.is_frozen or has_new_lock
     return is_settled and not is_locked and may_repartition(present_count, head)
 
 

@@ -5,7 +5,13 @@ from typing import Protocol
 
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch, Model, Version
-from meshfl.protocol.round_messages import ModelMissing, ModelPush, ModelRequest, ModelTransfer
+from meshfl.protocol.round_messages import (
+    ModelMissing,
+    ModelPush,
+    ModelRequest,
+    ModelSearch,
+    ModelTransfer,
+)
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds import model_sets
@@ -14,6 +20,7 @@ from meshfl.rounds.model_sets import MAX_MODEL_COUNT, ModelSet, PushResult
 
 # The models of a taller subtree often exceed one packet, and would delay the commit at every hop.
 MAX_DEFERRED_HEIGHT = 1
+MODEL_SEARCH_LEVEL = 2
 
 # Most devices never request a model, and testing one shared mapping causes no cache miss.
 _NO_REQUESTS: Mapping[bytes, dict[int, bytes]] = {}
@@ -31,6 +38,7 @@ class ModelCache:
     __slots__ = (
         "_port",
         "_recipients",
+        "_search_masks",
         "_tree",
         "deferred_batches",
         "held",
@@ -53,6 +61,9 @@ class ModelCache:
         self.deferred_batches: dict[int, _Batch] | None = None
         # For each hash, the neighbors that fetched the model since the last commit.
         self._recipients: dict[bytes, set[int]] | None = None
+        # By hash, the cluster mask of each search since the last commit whose model is missing
+        # here. It is 0 for a model that the root has refused, but not searched.
+        self._search_masks: dict[bytes, int] | None = None
 
     def get_model(self, model_hash: bytes) -> bytes | None:
         model = self.models.get(model_hash)
@@ -63,7 +74,7 @@ class ModelCache:
 
     def retain_heads(self, epoch: Epoch) -> None:
         self._set_models(model_sets.retain_heads(self.held, epoch))
-        self._recipients = None
+        self._recipients = self._search_masks = None
 
     def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
         """Forward the models that `epoch` adds to `head` and that a validation has stored here."""
@@ -118,6 +129,8 @@ class ModelCache:
             self.repeat_requests()
         else:
             self.push_models(ModelPush(((0, transfer),)))
+            if self._search_masks:
+                self._finish_searches(self._search_masks)
 
     def add_recipients(self, model_hash: bytes, neighbors: Iterable[int]) -> None:
         if self._recipients is None or len(self._recipients) > MAX_MODEL_COUNT:
@@ -137,6 +150,8 @@ class ModelCache:
             self.requests[model_hash][requester] = base_hash
         elif self._tree.is_root or len(self.requests) >= MAX_MODEL_COUNT:
             self._port.send(requester, ModelMissing(model_hash))
+            if self._tree.is_root:
+                self._add_search_mask(model_hash, 0)
         else:
             # A base that was requested earlier also arrives earlier.
             has_base = base_hash in self.models or base_hash in self.requests
@@ -146,6 +161,49 @@ class ModelCache:
 
     def handle_missing(self, missing: ModelMissing) -> None:
         self._port.multicast(sorted(self._take_requesters(missing.model_hash)), missing)
+
+    def start_searches(self, head: Epoch) -> None:
+        """At a root without a quorum, ask the members for each head's model that it has refused.
+
+        With a quorum, the collect wave brings those models.
+        """
+        if not self._search_masks or head.record.level < MODEL_SEARCH_LEVEL:
+            return
+        masks = dict.fromkeys(self._search_masks.keys() - self.models.keys(), 0)
+        for cluster_index, entry in enumerate(head.record.clusters):
+            if entry.head.model_hash in masks:
+                masks[entry.head.model_hash] |= 1 << cluster_index
+        for model_hash, cluster_mask in sorted(masks.items()):
+            self._forward_search(ModelSearch(model_hash, cluster_mask))
+
+    def handle_search(self, source: int, search: ModelSearch) -> None:
+        if source != self._tree.parent:
+            return
+        if model := self.models.get(search.model_hash):
+            self._port.send(source, build_transfer(model, None))
+        else:
+            self._forward_search(search)
+
+    def _forward_search(self, search: ModelSearch) -> None:
+        self._add_search_mask(search.model_hash, search.cluster_mask)
+        for child, subtree in self._tree.children.items():
+            if subtree.cluster_mask & search.cluster_mask:
+                self._port.send(child, search)
+
+    def _add_search_mask(self, model_hash: bytes, cluster_mask: int) -> None:
+        masks = self._search_masks = self._search_masks or {}
+        if model_hash in masks or len(masks) < MAX_MODEL_COUNT:
+            masks[model_hash] = masks.get(model_hash, 0) | cluster_mask
+
+    def _finish_searches(self, masks: dict[bytes, int]) -> None:
+        """Send the first copy of a searched model to the parent or, at the root, to all members."""
+        for model_hash in sorted(masks.keys() & self.models.keys()):
+            if cluster_mask := masks.pop(model_hash):
+                transfer = build_transfer(self.models[model_hash], None)
+                if self._tree.is_root:
+                    self.push_models(ModelPush(((cluster_mask, transfer),)))
+                else:
+                    self._port.send(self._tree.parent, transfer)
 
     def repeat_requests(self) -> None:
         requests, self.requests = self.requests, _NO_REQUESTS
