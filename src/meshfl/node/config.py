@@ -169,11 +169,16 @@ def hash_token(token: str) -> str:
 def decode_file(path: Path, decode: Callable[[bytes], T]) -> T:
     """Read a file that `meshfl init` wrote."""
     try:
-        return decode(path.read_bytes())
+        return decode_content(path, path.read_bytes(), decode)
     except OSError as error:
         raise InputError(
             f"cannot read {path}: {error.strerror}; `meshfl init` writes that file"
         ) from None
+
+
+def decode_content(path: Path, content: bytes, decode: Callable[[bytes], T]) -> T:
+    try:
+        return decode(content)
     except (msgspec.MsgspecError, ValueError) as error:
         raise InputError(f"{path} is invalid: {error}; correct or restore it") from None
 

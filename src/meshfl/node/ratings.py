@@ -8,7 +8,7 @@ from typing import Annotated
 from msgspec import Meta, json
 
 from meshfl.errors import InputError
-from meshfl.node.config import RATINGS_FILE, decode_file
+from meshfl.node.config import RATINGS_FILE, decode_content
 
 decode_ratings = json.Decoder(dict[str, Annotated[float, Meta(gt=0)]]).decode
 
@@ -24,17 +24,31 @@ class RatingsFile:
         self._ratings_kw: dict[str, float] = {}
 
     def load_ratings(self) -> Mapping[str, float]:
-        """Return the ratings by device identifier. An absent or invalid file has none."""
+        """Return the ratings by device identifier. An absent or invalid file has none.
+
+        After a failed system call, the earlier ratings stay, and the next call reads again.
+        """
         try:
-            status = self._path.stat()
-            file_version = status.st_ino, status.st_ctime_ns, status.st_size
-        except OSError:
-            file_version = None
-        if file_version != self._file_version:
-            self._file_version, self._ratings_kw, self.problem = file_version, {}, None
-            try:
-                self._ratings_kw = decode_file(self._path, decode_ratings) if file_version else {}
-            except InputError as error:
-                self.problem = str(error)
-                logger.error("ignoring all ratings: %s", error)
+            self._reload_file()
+        except FileNotFoundError:
+            self._file_version, self._ratings_kw, self.problem = None, {}, None
+        except OSError as error:
+            self._file_version = None
+            self._report_problem(f"cannot read {self._path}: {error.strerror}")
+        except InputError as error:
+            self._ratings_kw = {}
+            self._report_problem(str(error))
         return self._ratings_kw
+
+    def _reload_file(self) -> None:
+        status = self._path.stat()
+        file_version = status.st_ino, status.st_ctime_ns, status.st_size
+        if file_version != self._file_version:
+            content, self._file_version = self._path.read_bytes(), file_version
+            self._ratings_kw = decode_content(self._path, content, decode_ratings)
+            self.problem = None
+
+    def _report_problem(self, problem: str) -> None:
+        if problem != self.problem:
+            self.problem = problem
+            logger.error("ignoring the ratings file: %s", problem)

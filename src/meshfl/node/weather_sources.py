@@ -67,7 +67,7 @@ class WeatherSources:
             self._file_version = None
             return {} if self._file_issues else None
         status, zones = path.stat(), {spec.weather_zone for spec in self._host.specs.values()}
-        self._file_version = status.st_ino, status.st_mtime_ns, status.st_size, zones
+        self._file_version = status.st_ino, status.st_ctime_ns, status.st_size, zones
         if self._file_version == known_version:
             return None
         return await asyncio.to_thread(read_zones_in_subprocess, path, zones)

@@ -11,12 +11,15 @@ from pathlib import Path
 from msgspec import msgpack
 
 from meshfl.errors import InputError, MeshflError
-from meshfl.readings.file_errors import ContentError
+from meshfl.readings.file_errors import ContentError, is_system_error
 from meshfl.readings.identifiers import normalize_identifier
 from meshfl.weather.wire.messages import MAX_ZONE_LENGTH, Issue
 
 WEATHER_FILE_NAMES = ("weather.parquet", "weather.csv")
 ZONE_LENGTH_PROBLEM = f"has over {MAX_ZONE_LENGTH} characters; shorten it"
+
+# A message, and whether a system call failed, so that the same file may be readable later.
+_Failure = tuple[str, bool]
 
 
 def find_weather_file(fleet_path: Path) -> Path | None:
@@ -40,24 +43,24 @@ def read_zones_in_subprocess(path: Path, zones: Collection[str]) -> dict[str, li
     )
     if child.returncode:
         raise MeshflError(f"the reader of {path} exited with {child.returncode}")
-    reply: dict[str, list[Issue]] | str = msgpack.decode(
-        child.stdout, type=dict[str, list[Issue]] | str
+    reply: dict[str, list[Issue]] | _Failure = msgpack.decode(
+        child.stdout, type=dict[str, list[Issue]] | _Failure
     )
-    if isinstance(reply, str):
-        raise InputError(reply)
+    if isinstance(reply, tuple):
+        message, is_transient = reply
+        raise MeshflError(f"cannot read {path}: {message}") if is_transient else InputError(message)
     return reply
 
 
-def _read_zones(path: Path, zones: Collection[str]) -> dict[str, list[Issue]] | str:
-    """Return the issues by zone, or an error message."""
+def _read_zones(path: Path, zones: Collection[str]) -> dict[str, list[Issue]] | _Failure:
     try:
         from meshfl.readings.weather_file import read_weather_file
 
         return read_weather_file(path, zones=zones)
     except ImportError:
-        return f"this bundle has no PyArrow to read {path}; use `meshfl fleet weather`"
+        return f"this bundle has no PyArrow to read {path}; use `meshfl fleet weather`", False
     except (InputError, OSError) as error:
-        return str(error)
+        return str(error), is_system_error(error)
 
 
 if __name__ == "__main__":
