@@ -4,7 +4,7 @@ PYTEST_OPTIONS := --numprocesses auto --maxprocesses 16 --dist worksteal
 # Together these use every dependency. The protocol's own tests would only double the time.
 LOWEST_TESTS ?= tests/readings tests/report tests/compatibility tests/end_to_end/test_demo.py \
 	tests/admin/test_placement.py tests/node/test_api.py tests/node/test_field_transport.py \
-	tests/operations/test_clients.py tests/operations/test_help.py
+	tests/operations/test_clients.py tests/operations/test_help.py tests/weather
 
 .PHONY: install compile demo lint test test-lowest
 

@@ -1,4 +1,5 @@
 from hashlib import sha256
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -6,6 +7,7 @@ from msgspec.structs import replace
 from meshfl.admin.weather import select_new_issues
 from meshfl.client.weather import WeatherInfo, ZoneInfo
 from meshfl.errors import InputError, ProtocolError
+from meshfl.learning.weather.zone_weather import ZoneWeather
 from meshfl.simulator.store import MemoryStore
 from meshfl.weather import store as store_module
 from meshfl.weather.issues import RECENT_FORECAST_COUNT, select_retained_issues
@@ -105,7 +107,7 @@ def test_issues_and_unused_zones_expire_in_memory_and_on_disk():
     assert restarted.logs == store.logs and list(store.logs) == ["a"]
     assert restarted.is_serving_all() and restarted.announcement == store.announcement
     assert list_issues(store) == select_retained_issues(issues)
-    assert len(list_issues(store)) == 2 * 29 + RECENT_FORECAST_COUNT
+    assert len(list_issues(store)) == 2 * 29 - 1 + RECENT_FORECAST_COUNT
     assert sum(len(value) for _, value in disk.scan_prefix(b"")) < 10_000
 
 
@@ -148,3 +150,92 @@ def test_a_former_gateway_deletes_the_zones_that_it_no_longer_receives():
     store.add_reply(build_reply(1, 2, zone="b"), ["b"])
     store.add_reply(build_reply(1, 2, build_issue(30 * 24)), ["a"])
     assert {zone: store.get_publication(zone) for zone in store.logs} == {"a": 2, "b": 2}
+
+
+def test_the_signed_bytes_are_those_of_earlier_releases():
+    issues = Issue("a", 7200, 2, (b"\1", b"", b"")), Issue("a", 7200, 2, (b"\1", b"", b""), 0)
+    prefix = b"meshfl weather issue v1\n\x92\x05\x95\xa1a\xcd\x1c\x20\x02\x93\xc4\1\1\xc4\0\xc4\0"
+    payloads = [sign_issue(issue, 5, bytes).signature for issue in issues]
+    assert payloads == [prefix + b"\xc0", prefix + b"\0"]
+
+
+def test_a_gateway_answers_only_for_the_publications_that_posted_a_zone():
+    store = open_stores().get_store(0)
+    publish_issues(store, 1, [build_issue(0, "a")])
+    publish_issues(store, 3, [build_issue(0, "b")])
+    assert [store.get_publication(zone) for zone in "abc"] == [1, 3, 0]
+    assert store.build_reply(WeatherRequest("a", 0)).publication == 1
+    assert not store.can_answer(WeatherRequest("c", 0))
+
+
+def test_a_gateway_that_has_lost_a_row_fetches_its_zone_again():
+    disk = MemoryStore()
+    stores = open_stores(disk)
+    publish_issues(stores.get_store(0), 1, [build_issue(0, zone) for zone in "ab"])
+    disk.write_batch({k: v for k, v in stores.take_rows().items() if not k.endswith(b"zone/a")})
+    store = open_stores(disk).find_store(0)
+    assert store.gateway_publication == 0 and not store.can_answer(WeatherRequest("a", 0))
+    store.add_reply(build_reply(0, 1, build_issue(0)), ["a"])
+    assert list_issues(store) == [build_issue(0)] and list_issues(store, "b")
+
+
+def test_a_node_verifies_a_reply_once_for_all_devices_on_its_path():
+    payloads = []
+    stores = WeatherStores(MemoryStore(), lambda payload, _: payloads.append(payload), False)
+    for index in range(5):
+        stores.get_store(index).add_reply(build_reply(0, 1, build_issue(0), build_issue(6)), ["b"])
+    assert len(payloads) == 2
+
+
+@pytest.mark.parametrize("is_cumulative", [False, True])
+def test_a_zone_that_is_published_every_2_hours_fits_its_share_of_a_gateway(is_cumulative):
+    issues = []
+    for hour in range(0, 30 * 24, 2):
+        first_hour = hour - hour % 24 * is_cumulative
+        observed = Issue("a", hour * 3600, first_hour, (bytes(hour + 2 - first_hour),) * 3, 0)
+        issues += [observed, Issue("a", hour * 3600, hour, (bytes(60),) * 3)]
+    store = WeatherStores(MemoryStore(), lambda *_: None, False).get_store(0)
+    store.add_posted_issues([sign_issue(issue, 1 << 31, lambda _: bytes(72)) for issue in issues])
+    share = store_module.MAX_STORE_BYTES / store_module.MAX_ZONE_COUNT
+    assert len(store.logs["a"].encoded_issues) < (share / 2 if is_cumulative else share)
+
+
+@pytest.mark.parametrize("interval_hours", [1, 2, 6, 12])
+@pytest.mark.parametrize("wrong_minutes", [24 * 60, 30 * 60, 35 * 60 + 55])
+def test_a_corrected_issue_does_not_return(interval_hours, wrong_minutes):
+    wrong = replace(build_issue(wrong_minutes // 60, code=9), issue_time=wrong_minutes * 60)
+    correction = replace(build_issue(wrong.first_hour), issue_time=wrong.issue_time + 600)
+    others = (build_issue(h) for h in range(0, 240, interval_hours) if h * 60 != wrong_minutes)
+    weather = ZoneWeather(select_retained_issues([wrong, correction, *others]))
+    assert (weather.read_hours(240 * 3600, range(240))[0] == -64.5).all()
+
+
+def test_an_issue_stays_while_it_alone_has_some_hours():
+    history = replace(build_issue(240), first_hour=0, codes=(b"\1" * 300, b"", b""))
+    short = [
+        replace(build_issue(240), issue_time=240 * 3600 + n, codes=(b"\1", b"", b""))
+        for n in range(1, 20)
+    ]
+    # Each of these has one hour, at a lead of 30 hours.
+    fixed_lead = [
+        replace(build_issue(h), first_hour=h + 30, codes=(b"\1", b"", b"")) for h in range(270, 370)
+    ]
+    weather = ZoneWeather(select_retained_issues([history, *short, *fixed_lead]))
+    assert (weather.read_hours(370 * 3600, range(400))[0] == -64.5).all()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_retained_issues_do_not_depend_on_the_publications(seed):
+    random, retained = Random(seed), []
+    issues = [
+        Issue(
+            "a",
+            time,
+            time // 3600 - random.randrange(3),
+            (bytes(random.choice([1, 12, 60])), b"", b""),
+        )
+        for time in sorted(random.sample(range(86_400, 6 * 86_400, 600), 120))
+    ]
+    for issue in issues:
+        retained = select_retained_issues([*retained, issue])
+    assert retained == select_retained_issues(issues)

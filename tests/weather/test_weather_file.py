@@ -97,10 +97,10 @@ def read_rows(tmp_path, rows, *arguments):
 
 
 def test_fine_rows_are_averaged_and_only_a_forecast_is_interpolated(tmp_path):
-    values = {0: 1, 0.5: 3, 3: 5, 7: 1}
+    values = {0: 1, 0.5: 3, 3: 5, 9: 2, 16: 1}
     observed, forecast = read_rows(tmp_path, format_rows(0, values) + format_rows(None, values))
-    assert forecast.codes[2] == bytes([8, 12, 16, 20, 255, 255, 255, 4])
-    assert observed.codes[2] == bytes([8, 255, 255, 20, 255, 255, 255, 4])
+    assert forecast.codes[2] == bytes([8, 12, 16, 20, 18, 16, 14, 12, 10, 8, *[255] * 6, 4])
+    assert observed.codes[2] == bytes([8, 255, 255, 20, *[255] * 5, 8, *[255] * 6, 4])
     assert observed.observation_delay == 1800
 
 
@@ -152,3 +152,8 @@ def test_a_point_that_may_group_the_digits_of_an_irradiance_is_refused(tmp_path)
 def test_observations_are_divided_into_days(tmp_path):
     issues = read_rows(tmp_path, format_rows(None, dict.fromkeys(range(-2, 30), 2)))
     assert [(issue.issue_time - MIDNIGHT) // 3600 for issue in issues] == [-1, 23, 29]
+
+
+@pytest.mark.parametrize("name", ["Ozone", "total_ozone_du", "Time zone"])
+def test_a_column_of_another_quantity_is_no_misspelled_zone(tmp_path, name):
+    assert read_text(tmp_path, f"timestamp,temperature_c,{name}\n2026-03-02T00:00Z,10,1\n")[""]

@@ -1,5 +1,6 @@
 """Reads and writes a weather file. Importing this module loads PyArrow."""
 
+import re
 from collections.abc import Container, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
@@ -28,13 +29,18 @@ from meshfl.readings.identifiers import normalize_identifier
 from meshfl.readings.posted import MICROSECONDS_PER_SECOND
 from meshfl.readings.series import DAY_SECONDS, MAX_TIMESTAMP
 from meshfl.readings.tables import TableFile, normalize_name, open_named_columns
-from meshfl.weather.issues import HOUR_SECONDS, MAX_LEAD_HOURS, MISSING_CODE, VARIABLES, Variable
+from meshfl.weather.issues import (
+    HOUR_SECONDS,
+    MAX_INTERPOLATED_HOURS,
+    MAX_LEAD_HOURS,
+    MISSING_CODE,
+    VARIABLES,
+    Variable,
+)
 from meshfl.weather.wire.messages import MAX_ISSUE_HOURS, MAX_ZONE_LENGTH, Issue
 
 Integers = NDArray[np.int64]
 
-# A forecast with steps of up to this many hours is interpolated.
-MAX_INTERPOLATED_HOURS = 3
 # A pyranometer reads slightly below 0 at night. Values this many codes out of range are clipped.
 _CLIPPED_CODE_COUNT = 4
 # No day's irradiance peaks this low, except at 0 in the polar night.
@@ -42,6 +48,8 @@ _MAX_IRRADIANCE_KW_M2 = 1.6
 _GENERATED = {b"meshfl": b"generated"}
 _IRRADIANCE = VARIABLES[1].name
 _KEY_NAMES = "weather_zone", "issue_time", "timestamp"
+# These contain "zone", but are no misspelling of weather_zone.
+_OTHER_ZONES = re.compile(r"(?i:ozone|time[\W_]*zone)")
 _NAIVE_TIME_PROBLEM = "has no time zone; give the column one, as with pandas' tz_localize"
 _TIME_PROBLEM = "is not an ISO 8601 timestamp with an offset, like 2025-01-31T08:15:00+01:00"
 
@@ -181,7 +189,7 @@ def _open_table(path: Path) -> _Table:
     for name in found.keys() - indexes.keys():
         # A forecast that passed for an observation, or a lost variable, would go unnoticed.
         stem = name.removeprefix("weather_")[:4]
-        if similar := [other for other in other_names if stem in normalize_name(other)]:
+        if similar := [n for n in other_names if stem in normalize_name(_OTHER_ZONES.sub("", n))]:
             raise InputError(
                 f"{path} has the column {similar[0]!r}, but no column {name!r}; "
                 "rename it if it has that meaning and unit, or else remove it"
@@ -267,7 +275,7 @@ def _build_issues(
 def _encode_hours(
     variable: Variable, hours: Integers, values: NDArray[np.float64], is_forecast: bool
 ) -> bytes:
-    """An observed hour is not interpolated, since that would use a later row."""
+    """Observations are interpolated at each origin instead, which must not see a later row."""
     is_present = values == values
     if not is_present.any():
         return b""

@@ -45,7 +45,7 @@ def simulate_forecasts(
         if name == "irradiance_w_m2":
             forecasts[name] = (padded[:, hours] * (1 + errors)).clip(0, 1400)
         else:
-            minimum = 0 if name == "wind_speed_m_s" else None
+            minimum = 0 if name == "wind_speed_m_s" else -np.inf
             forecasts[name] = (padded[:, hours] + errors).clip(minimum)
     return hours, forecasts
 

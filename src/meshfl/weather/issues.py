@@ -4,7 +4,8 @@ The retained issues depend only on the set of known issues, never on a clock or 
 arrival. So a file and the mesh give a device the same weather.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from itertools import groupby
 from typing import NamedTuple
 
 from meshfl.weather.wire.messages import Issue
@@ -14,12 +15,17 @@ HOUR_SECONDS = 3600
 RETENTION_SECONDS = 29 * 24 * HOUR_SECONDS
 # The longest horizon, and half a day for an issue's age.
 MAX_LEAD_HOURS = 60
-# Of the forecasts before the newest few, only the first of each such period is retained.
+# Of the forecasts before the newest few, usually only the last of each such period is retained.
 ARCHIVE_PERIOD_SECONDS = 12 * HOUR_SECONDS
+# A forecast that follows a retained one by less than this is its correction.
+CORRECTION_SECONDS = HOUR_SECONDS
 RECENT_FORECAST_COUNT = 8
-# One publication of observations per hour of the retention.
-MAX_OBSERVATION_COUNT = RETENTION_SECONDS // HOUR_SECONDS
+# Of forecasts, and of observations: one issue per hour of the retention.
+MAX_ISSUE_COUNT = RETENTION_SECONDS // HOUR_SECONDS
+# The hours between two rows are interpolated if the rows are at most this far apart.
+MAX_INTERPOLATED_HOURS = 6
 MISSING_CODE = 255
+_PRESENCE_DIGITS = b"1" * MISSING_CODE + b"0"
 
 
 class Variable(NamedTuple):
@@ -60,13 +66,53 @@ def select_retained_issues(issues: Iterable[Issue]) -> list[Issue]:
     """Return those of one zone's `issues` that are retained, in order of `issue_time`."""
     ordered = sorted(issues, key=get_issue_key)
     min_time = ordered[-1].issue_time - RETENTION_SECONDS if ordered else 0
-    current = [issue for issue in ordered if issue.issue_time > min_time]
-    forecasts = [issue for issue in current if issue.observation_delay is None]
-    observations = [issue for issue in current if issue.observation_delay is not None]
-    archived = {issue.issue_time // ARCHIVE_PERIOD_SECONDS: issue for issue in forecasts[::-1]}
+    forecasts = [issue for issue in ordered if issue.observation_delay is None]
+    observations = [issue for issue in ordered if issue.observation_delay is not None]
     retained = {
-        *archived.values(),
+        *_select_archived_forecasts(forecasts)[-MAX_ISSUE_COUNT:],
         *forecasts[-RECENT_FORECAST_COUNT:],
-        *observations[-MAX_OBSERVATION_COUNT:],
+        *_select_unrepeated_observations(observations)[-MAX_ISSUE_COUNT:],
     }
-    return sorted(retained, key=get_issue_key)
+    return sorted((issue for issue in retained if issue.issue_time > min_time), key=get_issue_key)
+
+
+def _select_archived_forecasts(forecasts: Sequence[Issue]) -> list[Issue]:
+    """Return each period's last issue, its correction, and the issues with hours that it lacks.
+
+    The last issue has replaced the others, so a value that was corrected does not return.
+    """
+    base_hour = min((issue.first_hour for issue in forecasts), default=0)
+    archived: list[Issue] = []
+    for _, group in groupby(forecasts, lambda issue: issue.issue_time // ARCHIVE_PERIOD_SECONDS):
+        issues, selected, covered = list(group), set(), 0
+        if archived:
+            covered = _build_coverage_mask(archived[-1], base_hour)
+            end_time = archived[-1].issue_time + CORRECTION_SECONDS
+            selected.update([issue for issue in issues if issue.issue_time < end_time][-1:])
+        for issue in reversed(issues):
+            mask = _build_coverage_mask(issue, base_hour)
+            if issue is issues[-1] or mask & ~covered:
+                selected.add(issue)
+                covered |= mask
+        archived += sorted(selected, key=get_issue_key)
+    return archived
+
+
+def _select_unrepeated_observations(observations: Sequence[Issue]) -> list[Issue]:
+    """Omit each issue for whose every value a later one has a value."""
+    base_hour = min((issue.first_hour for issue in observations), default=0)
+    selected, covered = [], 0
+    for issue in reversed(observations):
+        if (mask := _build_coverage_mask(issue, base_hour)) & ~covered:
+            selected.append(issue)
+            covered |= mask
+    return selected[::-1]
+
+
+def _build_coverage_mask(issue: Issue, base_hour: int) -> int:
+    """Return a set of bits, with one for each hour and variable that has a value."""
+    width = len(VARIABLES)
+    flags = bytearray(b"0" * (width * count_hours(issue) + 1))
+    for index, codes in enumerate(issue.codes):
+        flags[index : width * len(codes) : width] = codes.translate(_PRESENCE_DIGITS)
+    return int(flags[::-1], 2) << width * (issue.first_hour - base_hour)

@@ -30,6 +30,8 @@ class WeatherStores:
         for key, value in disk.scan_prefix(KEY_PREFIX):
             key = key.removeprefix(KEY_PREFIX)
             self._open_store(int.from_bytes(key[:_OWNER_BYTES])).load_row(key[_OWNER_BYTES:], value)
+        for store in self._stores.values():
+            store.complete_load()
 
     @property
     def has_new_rows(self) -> bool:

@@ -1,6 +1,8 @@
 """Brings each device the weather of its own zone. Only a short notice reaches every device.
 
-1. A device passes the newest announcement to its parent, its children and its border links.
+1. A device passes the newest announcement to its parent, its children and one border link to each
+   region. A device without its region's majority answers that with UNKNOWN_DISTANCE, so that the
+   next link is tried.
 2. A device whose zone is behind that publication sends a request toward a gateway: across a border
    to a nearer region, or to a child that has a route, or else to its parent.
 3. The first device that has newer issues replies. Each relay merges the requests for one zone.
@@ -11,6 +13,7 @@ each neighbor pending, and repeats its own only for a new publication or a new n
 """
 
 import math
+from collections.abc import Callable
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -34,6 +37,10 @@ from meshfl.weather.wire.messages import (
 # rate is a tenth of 150 kbit/s, and a third of 50 kbit/s.
 REPLY_BYTES_PER_SECOND = 2000
 BURST_BYTES = 24_000
+# On streams, the cost is that of verifying the signatures: about a fifth of a core at this rate.
+# It is shared by a node's devices, and applies where a reply starts, not where it is forwarded.
+STREAM_ISSUES_PER_SECOND = 1500
+STREAM_BURST_SECONDS = 0.2
 # No wave notices the loss of a border link, so a device that waits on one tests it. The delay
 # doubles up to the maximum.
 STREAM_PROBE_SECONDS, FIELD_PROBE_SECONDS, MAX_PROBE_SECONDS = 2.0, 60.0, 3600.0
@@ -45,12 +52,12 @@ class WeatherRelay:
     __slots__ = (
         "_announcement",
         "_distance",
-        "_idle_time",
-        "_is_probe_scheduled",
         "_is_reply_scheduled",
         "_next_hop",
         "_own_zones",
         "_port",
+        "_probe_time",
+        "_reaches_majority",
         "_ready_zones",
         "_received_notices",
         "_requests",
@@ -60,8 +67,15 @@ class WeatherRelay:
         "_tree",
     )
 
-    def __init__(self, port: Port, tree: TreeView, store: WeatherStore, zone: str) -> None:
-        self._port, self._tree = port, tree
+    def __init__(
+        self,
+        port: Port,
+        tree: TreeView,
+        store: WeatherStore,
+        zone: str,
+        reaches_majority: Callable[[], bool],
+    ) -> None:
+        self._port, self._tree, self._reaches_majority = port, tree, reaches_majority
         self._store, self._own_zones = store, (zone,)
         self._announcement: Announcement | None = None
         self._distance = UNKNOWN_DISTANCE
@@ -75,9 +89,7 @@ class WeatherRelay:
         self._sent_publications: dict[str, int] = {}
         # An ordered set of the zones with a request that the store can answer.
         self._ready_zones: dict[str, None] = {}
-        # When the replies so far will have left at REPLY_BYTES_PER_SECOND.
-        self._idle_time = -math.inf
-        self._is_reply_scheduled = self._is_probe_scheduled = False
+        self._is_reply_scheduled, self._probe_time = False, math.inf
 
     def adopt_stored_announcement(self) -> None:
         """Call this at the device's start, and when the operator has completed a publication."""
@@ -160,7 +172,9 @@ class WeatherRelay:
         """
         states, selected = self._port.get_border_links(), {}
         for link in sorted(states, key=lambda key: (states[key], key in self._received_notices)):
-            selected[link.region] = link
+            notice = self._received_notices.get(link)
+            if not (notice and self._is_current(notice) and notice.distance == UNKNOWN_DISTANCE):
+                selected[link.region] = link
         return list(selected.values())
 
     def _find_route(self) -> Neighbor:
@@ -186,6 +200,15 @@ class WeatherRelay:
     def _send_notice(self, neighbor: Neighbor, notice: WeatherNotice) -> None:
         """Omit a notice that tells `neighbor` only what it has told this device."""
         sent, received = self._sent_notices.get(neighbor), self._received_notices.get(neighbor)
+        if (
+            isinstance(neighbor, BorderLink)
+            and received is not None
+            and self._is_current(received)
+            and received.distance < notice.distance
+            and not self._reaches_majority()
+        ):
+            # The neighbor then also notifies another of its links to this region.
+            notice, received = replace(notice, distance=UNKNOWN_DISTANCE), None
         is_known = (
             received is not None
             and self._is_current(received)
@@ -204,6 +227,10 @@ class WeatherRelay:
         self._store.add_reply(replace(reply, publication=publication), self._own_zones)
         if reply.known_publication <= self._sent_publications.get(reply.zone, -1):
             del self._sent_publications[reply.zone]
+        if not self._port.has_field_links:
+            for neighbor, request in list(self._requests.get(reply.zone, {}).items()):
+                if self._store.can_answer(request):
+                    self._send_reply(neighbor, self._store.build_reply(request))
         self._advance_zone(reply.zone)
 
     def _advance_zone(self, zone: str) -> None:
@@ -227,43 +254,53 @@ class WeatherRelay:
                 self._schedule_probe(FIELD_PROBE_SECONDS if is_field else STREAM_PROBE_SECONDS)
 
     def _schedule_probe(self, delay_seconds: float) -> None:
-        if isinstance(self._next_hop, BorderLink) and not self._is_probe_scheduled:
-            self._is_probe_scheduled = True
-            self._port.call_later(delay_seconds, lambda: self._probe_border(delay_seconds))
+        """Replace a later probe, since a request for a zone without weather stays unanswered."""
+        probe_time = self._port.get_time() + delay_seconds
+        if isinstance(self._next_hop, BorderLink) and probe_time < self._probe_time:
+            self._probe_time = probe_time
+            self._port.call_later(
+                delay_seconds, lambda: self._probe_border(probe_time, delay_seconds)
+            )
 
-    def _probe_border(self, delay_seconds: float) -> None:
-        self._is_probe_scheduled = False
+    def _probe_border(self, probe_time: float, delay_seconds: float) -> None:
+        if probe_time != self._probe_time:
+            return
+        self._probe_time = math.inf
         if self._sent_publications and self._announcement and type(self._next_hop) is BorderLink:
             notice = WeatherNotice(self._announcement, self._distance, False)
             self._send_message(self._next_hop, notice)
             self._schedule_probe(min(2 * delay_seconds, MAX_PROBE_SECONDS))
 
-    def _send_replies(self) -> None:
-        now = self._port.get_time()
+    def _send_replies(self, *, is_due: bool = False) -> None:
+        """With `is_due`, one reply leaves although other relays of the store have sent since."""
+        now, is_field = self._port.get_time(), self._port.has_field_links
+        burst_seconds = BURST_BYTES / REPLY_BYTES_PER_SECOND if is_field else STREAM_BURST_SECONDS
         while self._ready_zones and not self._is_reply_scheduled:
-            if (delay_seconds := self._idle_time - now - BURST_BYTES / REPLY_BYTES_PER_SECOND) > 0:
+            if (delay_seconds := self._store.idle_time - now - burst_seconds) > 0 and not is_due:
                 self._is_reply_scheduled = True
                 self._port.call_later(delay_seconds + 0.001, self._resume_replies)
                 return
-            zone = next(iter(self._ready_zones))
+            zone, is_due = next(iter(self._ready_zones)), False
             del self._ready_zones[zone]
             for neighbor, request in self._requests.get(zone, {}).items():
                 if self._store.can_answer(request):
-                    self._send_reply(neighbor, self._store.build_reply(request), now)
+                    self._send_reply(neighbor, reply := self._store.build_reply(request))
+                    self._store.idle_time = max(self._store.idle_time, now) + (
+                        len(msgpack.encode(reply)) / REPLY_BYTES_PER_SECOND
+                        if is_field
+                        else len(reply.issues) / STREAM_ISSUES_PER_SECOND
+                    )
                     break
             # The cache may have evicted the zone, or further neighbors may wait for it.
             self._advance_zone(zone)
 
     def _resume_replies(self) -> None:
         self._is_reply_scheduled = False
-        self._send_replies()
+        self._send_replies(is_due=True)
 
-    def _send_reply(self, neighbor: Neighbor, reply: WeatherReply, now: float) -> None:
+    def _send_reply(self, neighbor: Neighbor, reply: WeatherReply) -> None:
         self._remove_request(reply.zone, neighbor)
         self._send_message(neighbor, reply)
-        if self._port.has_field_links:
-            send_seconds = len(msgpack.encode(reply)) / REPLY_BYTES_PER_SECOND
-            self._idle_time = max(self._idle_time, now) + send_seconds
 
     def _send_message(self, neighbor: Neighbor, message: WeatherMessage) -> None:
         if isinstance(neighbor, BorderLink):

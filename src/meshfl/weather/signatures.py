@@ -49,7 +49,9 @@ def decode_min_publication(payload: bytes) -> int:
 
 
 def _encode_issue(issue: Issue, publication: int) -> bytes:
-    return _ISSUE_PREFIX + msgpack.encode((publication, issue))
+    """The fields are listed, so that no change to Issue or its encoding voids a signature."""
+    fields = issue.zone, issue.issue_time, issue.first_hour, issue.codes, issue.observation_delay
+    return _ISSUE_PREFIX + msgpack.encode((publication, fields))
 
 
 def _encode_announcement(publication: int) -> bytes:

@@ -6,8 +6,10 @@ Replies for other zones pass through a small cache. Weather can be fetched again
 costs only bytes.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
+from hashlib import sha256
 
 from msgspec import Struct, msgpack
 
@@ -22,9 +24,10 @@ from meshfl.weather.wire.messages import (
 )
 
 MAX_ZONE_COUNT = 4096
-# A zone with three variables takes about 20 kB.
-MAX_STORE_BYTES = 96 << 20
+# A zone with three variables takes 20 kB, and 60 kB with new observations every 2 hours.
+MAX_STORE_BYTES = MAX_ZONE_COUNT * (64 << 10)
 MAX_CACHE_BYTES = 256 << 10
+MAX_DIGEST_COUNT = 1024
 _HEADER_KEY = b"header"
 _ZONE_KEY_PREFIX = b"zone/"
 
@@ -55,6 +58,8 @@ class _Header(Struct, array_like=True):
     announcement: Announcement | None = None
     # The newest publication that the operator completed on this node.
     gateway_publication: int = 0
+    # The number of zones' rows. Releases before 0.6.0 omit it.
+    zone_count: int = 0
 
 
 class WeatherStore:
@@ -66,6 +71,10 @@ class WeatherStore:
         # By zone, a reply and its size, from the oldest to the newest.
         self._cache: dict[str, tuple[WeatherReply, int]] = {}
         self._cache_bytes = 0
+        # By zone, the digest of the issues last verified. Each device on a path gets the same.
+        self._verified_digests: dict[str, bytes] = {}
+        # When the replies of this store's relays will have left, at their permitted rate.
+        self.idle_time = -math.inf
 
     @property
     def announcement(self) -> Announcement | None:
@@ -86,9 +95,15 @@ class WeatherStore:
             zone = key.removeprefix(_ZONE_KEY_PREFIX).decode()
             self.logs[zone] = msgpack.decode(value, type=ZoneLog)
 
+    def complete_load(self) -> None:
+        """A gateway whose disk has lost a row is none, so it requests its zones like any node."""
+        if len(self.logs) < self._header.zone_count:
+            self._header.gateway_publication = 0
+
     def encode_row(self, key: bytes) -> bytes | None:
         """Return None for a row to delete."""
         zone = key.removeprefix(_ZONE_KEY_PREFIX).decode()
+        self._header.zone_count = len(self.logs)
         value = self._header if key == _HEADER_KEY else self.logs.get(zone)
         return None if value is None else msgpack.encode(value)
 
@@ -104,8 +119,13 @@ class WeatherStore:
         self._mark_row(_HEADER_KEY)
 
     def get_publication(self, zone: str) -> int:
-        """Return the publication up to which the log of `zone` is complete."""
-        return max(self.logs.get(zone, EMPTY_LOG).publication, self.gateway_publication)
+        """Return the publication up to which the log of `zone` is complete.
+
+        A gateway knows nothing of a zone beyond the last publication that posted issues of it,
+        since another gateway may have received those in between.
+        """
+        log = self.logs.get(zone, EMPTY_LOG)
+        return max(log.publication, min(log.max_publication, self.gateway_publication))
 
     def is_serving_all(self) -> bool:
         """Return whether this is a gateway of the newest publication, and of all that it stores."""
@@ -143,22 +163,20 @@ class WeatherStore:
         if announcement.publication > self.gateway_publication:
             self._header.gateway_publication = announcement.publication
             self._mark_row(_HEADER_KEY)
-            self._delete_expired_zones()
+            self._delete_expired_zones(self.gateway_publication)
 
     def add_reply(self, reply: WeatherReply, own_zones: Collection[str]) -> None:
         """Raise ProtocolError, and change nothing, if an issue is forged or of another zone."""
         zone, known_publication = reply.zone, self.get_publication(reply.zone)
         if reply.publication <= max(known_publication, reply.known_publication):
             return
-        for signed in reply.issues:
-            if signed.issue.zone != zone:
-                raise ProtocolError("a weather reply has an issue of another zone")
-            verify_issue(signed, self._verify_signature)
+        self._verify_reply(reply)
         has_log = zone in self.logs or zone in own_zones
         if has_log and reply.known_publication <= known_publication:
             issues = _select_publications(reply.issues, known_publication, reply.publication)
             self._set_log(zone, self._extend_log(zone, issues, reply.publication))
-            self._delete_expired_zones()
+            # A log that replies have extended stays, or else its zone would be requested again.
+            self._delete_expired_zones(0)
         else:
             self._cache_reply(reply)
 
@@ -178,6 +196,18 @@ class WeatherStore:
         selected = _select_publications(issues, known_publication, publication)
         return WeatherReply(zone, known_publication, publication, selected)
 
+    def _verify_reply(self, reply: WeatherReply) -> None:
+        digest = sha256(msgpack.encode(reply.issues)).digest()
+        if self._verified_digests.get(reply.zone) == digest:
+            return
+        for signed in reply.issues:
+            if signed.issue.zone != reply.zone:
+                raise ProtocolError("a weather reply has an issue of another zone")
+            verify_issue(signed, self._verify_signature)
+        if len(self._verified_digests) >= MAX_DIGEST_COUNT:
+            del self._verified_digests[next(iter(self._verified_digests))]
+        self._verified_digests[reply.zone] = digest
+
     def _extend_log(
         self, zone: str, issues: Sequence[SignedIssue], publication: int = 0
     ) -> ZoneLog:
@@ -196,16 +226,17 @@ class WeatherStore:
             max((by_key[key].publication for key in keys), default=0),
         )
 
-    def _delete_expired_zones(self) -> None:
-        """A log that replies have extended stays, or else its zone would be requested again."""
+    def _delete_expired_zones(self, max_publication: int) -> None:
         if self.gateway_publication:
             times = {zone: log.newest_issue_time for zone, log in self.logs.items()}
             min_time = max(times.values(), default=0) - RETENTION_SECONDS
             for zone, time in times.items():
-                if time <= min_time and self.logs[zone].publication <= self.gateway_publication:
+                if time <= min_time and self.logs[zone].publication <= max_publication:
                     self._set_log(zone, None)
 
     def _set_log(self, zone: str, log: ZoneLog | None) -> None:
+        if log is None or zone not in self.logs:
+            self._mark_row(_HEADER_KEY)
         if log is None:
             del self.logs[zone]
         else:

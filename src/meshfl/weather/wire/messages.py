@@ -8,7 +8,7 @@ from meshfl.protocol.wire import Count, WireStruct
 
 MAX_ZONE_LENGTH = 64
 MAX_ISSUE_HOURS = 800
-# The distance of a device that has not heard of a gateway since its start.
+# The distance of a device that has not heard of a gateway since its start, or that is cut off.
 UNKNOWN_DISTANCE = 1 << 16
 
 Zone = Annotated[str, Meta(max_length=MAX_ZONE_LENGTH)]

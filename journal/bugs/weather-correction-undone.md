@@ -1,0 +1,14 @@
+# A corrected weather issue came back
+
+**Found by** an independent test of the clients: eight issues after a correction, the fit used the wrong values again, for four weeks.
+
+**Cause.** The retention kept the first issue of each 12 hours, and dropped all that had replaced it. It also dropped issues that alone had some hours, such as a history
+with one issue per row.
+
+**Fix.** It keeps the last of each 12 hours, a correction of that within an hour, and each issue with an hour that those lack. A first attempt kept the longest issue
+instead, and left a history of fixed lead with 2 hours a day.
+
+**Test.** `test_a_corrected_issue_does_not_return`, `test_an_issue_stays_while_it_alone_has_some_hours`, `test_the_retained_issues_do_not_depend_on_the_publications`.
+
+**Cost.** A retained issue still stands for up to 12 past hours that dropped issues had revised. Nodes of 0.5.0 retain other issues, so forecasts differ slightly during
+an upgrade.
