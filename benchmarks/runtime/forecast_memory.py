@@ -43,7 +43,8 @@ def measure_memory(directory: Path, options: list[str], round_count: int) -> str
         for number in range(round_count):
             wait_until(lambda number=number: client.list_devices()[0].serving.round > number)
         [forecast] = client.list_forecasts()
-        assert forecast.source == "cluster" and forecast.weather_issue_time
+        assert forecast.source == "cluster"
+        assert forecast.weather_issue_time or forecast.weather_ignored_reason
         # Without a quorum, the node is as idle as between two rounds.
         fleet.kill_nodes(1, 2)
         time.sleep(1.5 * TRIM_POLL_SECONDS)

@@ -43,12 +43,12 @@ def publish_issues(fleet, zone_count, issue_hours):
     for client in map(fleet.get_client, NODES):
         wait_until(
             lambda client=client: (
-                (time := client.list_forecasts()[0].weather_issue_time)
-                and time.timestamp() == timestamps[-1, 0]
+                (zones := client.get_weather().zones)
+                and all(zone.forecast_range[1] == timestamps[-1, 0] for zone in zones)
             )
         )
     print(
-        f"{np.prod(shape):,} rows: the command took {command_seconds:.1f} s, and all forecasts had "
+        f"{np.prod(shape):,} rows: the command took {command_seconds:.1f} s, and all nodes had "
         f"the weather after {time.monotonic() - start_time:.1f} s"
     )
 

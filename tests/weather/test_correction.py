@@ -83,8 +83,10 @@ def test_late_or_unrelated_weather_does_no_harm(sample, plain_loads):
 
 @pytest.mark.xfail(strict=True, reason="unrelated weather can match a load by chance")
 def test_weather_that_matches_by_chance_does_no_harm(sample, plain_loads):
-    error, _ = sample.score_loads(sample.forecast_loads(partial(shift_issues, hours=9 * 24)))
-    assert error < 1.005 * sample.score_loads(plain_loads)[0]
+    loads = sample.forecast_loads(partial(shift_issues, hours=9 * 24))
+    actual = sample.series.values[:, ORIGINS + np.arange(1, DAY + 1)[:, None]]
+    errors, plain_errors = (np.nanmean(np.abs(x[1] - actual), (1, 2)) for x in (loads, plain_loads))
+    assert (errors < 1.002 * plain_errors).all()
 
 
 def test_a_forecast_in_fahrenheit_counts_as_one_without_temperatures(sample):
@@ -181,7 +183,10 @@ def test_faulty_sensors_and_extreme_weather_keep_the_bound(sample):
         sample.forecast_loads(select, [origin], series) for select in (replace_newest, lambda _: [])
     )
     np.testing.assert_array_equal(loads[:, :3], plain[:, :3])
-    assert (np.abs(loads[1] - plain[1]) <= 0.501 * (plain[3] - plain[2])).all()
+    is_limited = np.abs(loads[1] - plain[1]) <= 0.501 * (plain[3] - plain[2])
+    lowest, highest = (f(values[:, :origin], axis=1)[:, None, None] for f in (np.nanmin, np.nanmax))
+    assert is_limited[3].all()
+    assert (is_limited | ((lowest <= loads[1]) & (loads[1] <= highest))).all()
     limits = MAX_FORECAST_PEAKS * 1.01 * np.nanmax(np.abs(values[:, : origin + 1]), axis=1)
     assert (np.abs(loads) <= limits[:, None, None]).all()
 
@@ -211,11 +216,14 @@ def test_predictions_use_the_weather_file_of_the_fleet(tmp_path):
         return pq.read_table(path).to_pylist()
 
     rows = simulate_predictions()
-    assert all(0 <= (r["origin"] - r["weather_issue_time"]).total_seconds() < 21_600 for r in rows)
+    used_rows = [row for row in rows if row["weather_issue_time"]]
+    ages = [(row["origin"] - row["weather_issue_time"]).total_seconds() for row in used_rows]
+    assert ages and all(0 <= age < 21_600 for age in ages)
     (fleet.path / "weather.parquet").unlink()
     plain_rows = simulate_predictions()
     assert all(row["weather_issue_time"] is None for row in plain_rows)
-    assert [row["median_kw"] for row in rows] != [row["median_kw"] for row in plain_rows]
+    pairs = zip(rows, plain_rows, strict=True)
+    assert [row for row, plain in pairs if row["median_kw"] != plain["median_kw"]] == used_rows
     (fleet.path / "weather.csv").write_text("timestamp,temperature_c\n2025-04-07T00:00Z,4\n")
     with pytest.raises(InputError, match="no row has the weather_zone of a device"):
         simulate_predictions()

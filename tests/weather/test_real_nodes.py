@@ -14,6 +14,7 @@ from meshfl import api
 from meshfl.admin.authority import create_authority
 from meshfl.admin.registry import open_operator_state
 from meshfl.client.weather import ISSUES_PATH, WeatherPage
+from meshfl.learning.weather.outcomes import NO_SKILL
 from meshfl.weather.signatures import encode_gateway_grant, sign_announcement, sign_issue
 from meshfl.weather.wire.messages import Issue
 from tests.support.commands import run_command
@@ -31,7 +32,8 @@ class WeatherFleet:
     def __init__(self, fleet):
         self.fleet, self.path = fleet, fleet.directory / "weather.parquet"
         self.zones = api.open_fleet(fleet.directory / "fleet").load_weather_zones()
-        shutil.move(fleet.directory / "fleet" / "weather.parquet", self.path)
+        self.file_path = fleet.directory / "fleet" / "weather.parquet"
+        shutil.move(self.file_path, self.path)
 
     def write_file(self, max_time, min_time=datetime(2000, 1, 1, tzinfo=UTC)):
         times, path = compute.field("issue_time"), self.path.with_name("part.parquet")
@@ -45,12 +47,21 @@ class WeatherFleet:
         return api.publish_weather(self.fleet.state, self.write_file(*times), urls=urls)
 
     def wait_for_issue(self, issue_time, nodes):
-        """Return the forecasts by device."""
+        """Return the forecasts by device. A load that the weather does not predict has none."""
+
+        def has_issue(node, forecast):
+            if issue_time is None or forecast.weather_ignored_reason != NO_SKILL.ignored_reason:
+                return (forecast.weather_issue_time, forecast.weather_ignored_reason) == expected
+            zones = self.fleet.get_client(node).get_weather().zones
+            times = {zone.weather_zone: zone.forecast_range[1] for zone in zones}
+            time = times.get(self.zones.get(forecast.device_id))
+            return time == issue_time.timestamp() or self.file_path.exists()
 
         def list_forecasts():
-            forecasts = [f for node in nodes for f in self.fleet.get_client(node).list_forecasts()]
-            return all(f.weather_issue_time == issue_time for f in forecasts) and forecasts
+            pairs = [(n, f) for n in nodes for f in self.fleet.get_client(n).list_forecasts()]
+            return all(has_issue(*pair) for pair in pairs) and [pair[1] for pair in pairs]
 
+        expected = issue_time, None
         return {forecast.device_id: forecast for forecast in wait_until(list_forecasts)}
 
     def wait_for_loads(self, issue_time, nodes):
@@ -128,7 +139,7 @@ def test_the_mesh_and_a_file_give_equal_forecasts(create_weather_fleet):
     assert not run_command(
         "forecast", "--all", "--output", output, "--state", fleet.state
     ).exit_code
-    assert set(pq.read_table(output)["weather_issue_time"].to_pylist()) == {NEWEST_TIME}
+    assert set(pq.read_table(output)["weather_issue_time"].to_pylist()) == {NEWEST_TIME, None}
 
     fleet.stop_node(2)
     shutil.rmtree(fleet.get_directory(2) / "data")
@@ -138,13 +149,15 @@ def test_the_mesh_and_a_file_give_equal_forecasts(create_weather_fleet):
 
 
 def test_a_node_follows_the_weather_file_of_its_fleet_directory(create_weather_fleet):
-    weather = create_weather_fleet(6, 1, "stream")
-    fleet, path = weather.fleet, weather.fleet.directory / "fleet" / "weather.parquet"
+    weather = create_weather_fleet(24, 1, "stream", scenario="regional")
+    fleet, path = weather.fleet, weather.file_path
     config = fleet.get_directory(0) / "node.toml"
     config.write_text(config.read_text().replace("poll_seconds = 30.0", "poll_seconds = 0.1"))
     weather.write_file(NEWEST_TIME - INTERVAL).rename(path)
     fleet.start_node(0)
-    [forecast, *_] = wait_until(fleet.get_client(0).list_forecasts)
+    forecast = next(
+        f for f in wait_until(fleet.get_client(0).list_forecasts) if f.weather_issue_time
+    )
     assert forecast.weather_issue_time == NEWEST_TIME - INTERVAL
     weather.write_file(NEWEST_TIME).rename(path)
     wait_until(
@@ -223,6 +236,7 @@ def test_an_enrolled_device_gets_the_history_of_its_zone(create_weather_fleet):
     )
     assert run_command("device", "enroll", "--from", path, "--state", fleet.state).exit_code == 0
     fleet.start_node(2)
+    weather.zones["d0000099"] = zone
     weather.wait_for_issue(NEWEST_TIME, [2])
     [received] = fleet.get_client(2).get_weather().zones
     assert received.weather_zone == zone and received in fleet.get_client(0).get_weather().zones

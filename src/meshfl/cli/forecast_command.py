@@ -49,6 +49,8 @@ def run_forecast(
     print(f"Stale: yes ({forecast.stale_reason})" if forecast.stale else "Stale: no")
     if forecast.weather_issue_time is not None:
         print(f"Weather: issued {forecast.weather_issue_time.isoformat()}")
+    elif forecast.weather_ignored_reason:
+        print(f"Weather: not used, since {forecast.weather_ignored_reason}")
     print(f"Peak: {forecast.peak_kw:.3f} kW (90%: {forecast.peak_upper_kw:.3f} kW)")
     if (probability := forecast.overload_probability) is not None:
         print(f"Overload probability: {probability:.0%} (rating: {forecast.rating_kw:g} kW)")

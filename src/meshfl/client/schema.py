@@ -114,7 +114,8 @@ class Forecast(Struct, frozen=True):
 
     `peak_kw` and `peak_upper_kw` are the 50% and 90% quantiles of the highest load of these steps.
     `overload_probability` is that of import or export over `rating_kw`; null without a rating.
-    `weather_issue_time` is that of the weather forecast that covered the first step, or null.
+    `weather_issue_time` is that of the newest weather issue that changed these loads. If the
+    device has weather and none did, `weather_ignored_reason` has the cause.
     """
 
     origin: Timestamp
@@ -133,6 +134,7 @@ class Forecast(Struct, frozen=True):
     rating_kw: float | None = None
     overload_probability: float | None = None
     weather_issue_time: Timestamp | None = None
+    weather_ignored_reason: str | None = None
 
 
 class Overload(Struct, frozen=True):

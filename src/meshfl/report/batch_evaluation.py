@@ -49,7 +49,7 @@ class BatchEvaluator:
         if not self.served_origin_count:
             return BatchResult(errors, None, None)
         sample = batch.sample_origins(self.served_origin_count)
-        served = sample.forecast_served_loads(self.settings, forecaster)
+        served, issue_times = sample.replay_forecasts(self.settings, forecaster)
         cluster_kw = forecasts["cluster"][..., sample.origin_indexes]
         # The model's known error at all origins corrects most of the sampling error.
         served_errors, cluster_errors = map(sample.measure_errors, (served.median, cluster_kw))
@@ -59,7 +59,7 @@ class BatchEvaluator:
         }
         rows = None
         if self.with_predictions:
-            rows = build_prediction_rows(sample, cluster_id, cluster_kw, served)
+            rows = build_prediction_rows(sample, cluster_id, cluster_kw, served, issue_times)
         return BatchResult(errors, select_scored_loads(sample, served), rows)
 
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from meshfl.errors import InputError
 from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.forecaster import Forecaster, LoadDistribution, convert_to_kilowatts
-from meshfl.learning.weather.zone_weather import ZoneWeather, find_issue_times
+from meshfl.learning.weather.zone_weather import ZoneWeather
 from meshfl.learning.window import (
     WINDOW_STEPS,
     LoadWindow,
@@ -23,7 +23,7 @@ from meshfl.learning.window import (
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.series import SeriesBatch
-from meshfl.report.served_replay import replay_peaks, replay_served_loads
+from meshfl.report.served_replay import replay_peaks, replay_served_forecasts
 
 # A live device recomputes its scale at every forecast; the replay does so after this many steps.
 _SEGMENT_STEPS = 1024
@@ -109,8 +109,14 @@ class HeldOutBatch:
         self, settings: FleetSettings, forecaster: Forecaster | None
     ) -> LoadDistribution:
         """Return what the devices would serve. Without `forecaster`, that is the local fallback."""
+        return self.replay_forecasts(settings, forecaster)[0]
+
+    def replay_forecasts(
+        self, settings: FleetSettings, forecaster: Forecaster | None
+    ) -> tuple[LoadDistribution, NDArray[np.object_]]:
+        """Return those loads, and [device, origin]: the time of the weather issue used, or None."""
         origins = self._origins.start + self.origin_indexes
-        return replay_served_loads(
+        return replay_served_forecasts(
             self._series, origins, settings.horizon, forecaster, self.weathers
         )
 
@@ -121,12 +127,6 @@ class HeldOutBatch:
         for row, index, peak in replay_peaks(self._series, origins, served):
             quantiles[:, row, index] = peak.median_kw, peak.upper_kw
         return quantiles
-
-    def list_weather_issue_times(self) -> list[list[int | None]]:
-        """Return Unix times, as [origin, device]."""
-        weathers, step_seconds = self.weathers or [None] * len(self.rows), self._series.step_seconds
-        times = self.origin_timestamps.tolist()
-        return [find_issue_times(weathers, time, step_seconds) for time in times]
 
     def get_actual_loads(self) -> Floats:
         """Return the readings after each origin, as [device, horizon, origin]; NaN is a gap."""

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats
 from meshfl.learning.forecaster import LoadDistribution
@@ -49,7 +50,11 @@ class PredictionWriter:
 
 
 def build_prediction_rows(
-    batch: HeldOutBatch, cluster_id: str, cluster_kw: Floats, served: LoadDistribution
+    batch: HeldOutBatch,
+    cluster_id: str,
+    cluster_kw: Floats,
+    served: LoadDistribution,
+    weather_issue_times: NDArray[np.object_],
 ) -> pa.RecordBatch:
     """Return one row per device and origin that has a reading. A gap in `actual_kw` is null."""
     devices, origins = np.nonzero(batch.has_reading)
@@ -63,7 +68,7 @@ def build_prediction_rows(
         values = loads[devices, :, origins].ravel()
         columns.append(pa.ListArray.from_arrays(offsets, pa.array(values, mask=np.isnan(values))))
     columns += map(pa.array, batch.estimate_served_peaks(served)[:, devices, origins])
-    issue_times = np.array(batch.list_weather_issue_times(), object)[origins, devices]
+    issue_times = weather_issue_times[devices, origins]
     time_type = _SCHEMA.field("weather_issue_time").type
     columns.append(pa.array(issue_times, pa.timestamp("s", "UTC")).cast(time_type))
     return pa.record_batch(columns, schema=_SCHEMA)

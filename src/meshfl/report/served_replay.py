@@ -13,7 +13,7 @@ from meshfl.learning.forecaster import (
     LoadDistribution,
     count_window_steps,
     find_new_sensors,
-    forecast_loads,
+    forecast_with_sources,
 )
 from meshfl.learning.peaks import Peak, estimate_peaks
 from meshfl.learning.stages import run_stages
@@ -35,6 +35,18 @@ def replay_served_loads(
 
     `weathers` is empty, or has that of each row.
     """
+    return replay_served_forecasts(series, origins, horizon, forecaster, weathers)[0]
+
+
+def replay_served_forecasts(
+    series: SeriesBatch,
+    origins: NDArray[np.intp],
+    horizon: int,
+    forecaster: Forecaster | None,
+    weathers: Sequence[ZoneWeather | None] = (),
+) -> tuple[LoadDistribution, NDArray[np.object_]]:
+    """Return the result of replay_served_loads, and [device, origin]: `weather_issue_time`."""
+    issue_times = np.full((len(series.values), len(origins)), None)
     step_count = count_window_steps(series.step_seconds)
     values = np.pad(series.values, [(0, 0), (step_count - 1, 0)], constant_values=np.nan)
     first_step = series.first_step - step_count + 1
@@ -54,7 +66,7 @@ def replay_served_loads(
                     series, values=values[rows, start:stop], first_step=first_step + int(start)
                 )
                 columns = (origins[part] - start + step_count - 1).tolist()
-                stages = forecast_loads(
+                stages = forecast_with_sources(
                     batch,
                     columns,
                     horizon,
@@ -62,9 +74,11 @@ def replay_served_loads(
                     is_new=is_new,
                     weathers=[weathers[row] for row in rows.tolist() if weathers],
                 )
-                results = np.array(run_stages(stages))
-                loads[:, rows[:, None], :, part] = results.transpose(1, 3, 0, 2)
-    return LoadDistribution(*loads)
+                results, _, outcomes = run_stages(stages)
+                loads[:, rows[:, None], :, part] = np.array(results).transpose(1, 3, 0, 2)
+                times = np.array([outcome.issue_time for outcome in outcomes], object)
+                issue_times[rows[:, None], part] = times.reshape(len(part), -1).T
+    return LoadDistribution(*loads), issue_times
 
 
 def replay_peaks(

@@ -11,9 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.calendar import DAY_TYPE_COUNT, build_calendar, count_slots
+from meshfl.learning.weather.outcomes import SHORT_HISTORY, UNIT_CHANGE, WeatherOutcome
+from meshfl.learning.weather.unit_changes import remove_former_units
 from meshfl.learning.weather.zone_weather import ZoneWeather
 from meshfl.readings.series import SeriesBatch
-from meshfl.weather.issues import HOUR_SECONDS
+from meshfl.weather.issues import HOUR_SECONDS, MAX_INTERPOLATED_HOURS
 
 Doubles = NDArray[np.float64]
 Mask = NDArray[np.bool_]
@@ -21,8 +23,6 @@ Mask = NDArray[np.bool_]
 HISTORY_DAYS = 28
 # A variable, and a device, needs this many days of values.
 MIN_HISTORY_DAYS = 7
-# A forecast this much warmer than the history, on average, is in Fahrenheit: -15 C is 5 F.
-MAX_WARMING_KELVIN = 20
 # The weight of a day in a mean, relative to that of the next day.
 PROFILE_DECAY = 0.9
 # The weight of a day of the other type.
@@ -34,7 +34,7 @@ DRIVERS = (
     *((1, low, high, 300.0) for low, high in ((0, 200), (0, 1600))),
     *((2, low, low + 3, 3.0) for low in (3, 6, 9, 12)),
 )
-_DRIVER_VARIABLES = [driver[0] for driver in DRIVERS]
+_DRIVER_VARIABLES = np.array([driver[0] for driver in DRIVERS])
 _DRIVER_LOWS, _DRIVER_HIGHS, _DRIVER_SCALES = np.array(DRIVERS).T[1:, :, None]
 # The days' lags, as [day, earlier day]. A horizon has at most 2 days.
 _LAGS = np.subtract.outer(*[np.arange(HISTORY_DAYS + 2)] * 2)
@@ -42,10 +42,11 @@ _DAY_WEIGHTS = np.where(_LAGS > 0, PROFILE_DECAY ** np.abs(_LAGS), 0)
 
 
 class Drivers(NamedTuple):
-    # [driver, block]; 0 where `is_known` is false.
+    # [driver, block], with NaN for a gap.
     anomalies: Doubles
-    # [block]: whether all used variables have a value.
-    is_known: Mask
+    # [driver]: the index of its variable.
+    variables: NDArray[np.intp]
+    has_unit_change: bool
 
 
 @dataclass(frozen=True)
@@ -83,30 +84,28 @@ class Grid:
             sums += (weights @ (parts * is_type)) * np.where(is_type, 1, OTHER_DAY_TYPE_WEIGHT)
         return np.asarray(sums[0] / np.where(sums[1], sums[1], np.nan)).reshape(series.shape)
 
-    def build_drivers(self, weather: ZoneWeather) -> Drivers | None:
-        """Return None unless a variable has enough history, and a value for the next block."""
+    def build_drivers(self, weather: ZoneWeather) -> Drivers | WeatherOutcome:
+        """Return the reason instead, unless a variable has enough history and a future value."""
         block_seconds = self.block_steps * self.step_seconds
         offsets = (np.arange(self.day_types.size + 1) - self.past_count) * block_seconds
         # In hours, the start of each block and the end of the last.
         edges = ((self.origin_step + 1) * self.step_seconds + offsets) / HOUR_SECONDS
-        hours = range(int(edges[0]), int(edges[-1]) + 1)
+        # A short horizon may end within a gap, which a later value closes.
+        hours = range(int(edges[0]), int(edges[-1]) + MAX_INTERPOLATED_HOURS)
         values = weather.read_hours(self.origin_step * self.step_seconds, hours)
-        past_hour_count = int(edges[self.past_count]) - hours.start
-        is_present = values == values
-        is_used = is_present[:, :past_hour_count].sum(axis=1) >= MIN_HISTORY_DAYS * 24
-        is_used &= is_present[:, past_hour_count]
-        if is_used[0]:
-            past_mean, future_mean = map(np.nanmean, np.split(values[0], [past_hour_count]))
-            is_used[0] = future_mean - past_mean < MAX_WARMING_KELVIN
+        has_unit_change = remove_former_units(values)
+        _interpolate_gaps(values)
+        past, future = np.split(values == values, [int(edges[self.past_count]) - hours.start], 1)
+        is_used = (past.sum(axis=1) >= MIN_HISTORY_DAYS * 24) & future.any(axis=1)
         if not is_used.any():
-            return None
+            return UNIT_CHANGE if has_unit_change else SHORT_HISTORY
         hourly = values[_DRIVER_VARIABLES].clip(_DRIVER_LOWS, _DRIVER_HIGHS) / _DRIVER_SCALES
-        hourly, is_gap = hourly[is_used[_DRIVER_VARIABLES]], ~is_present[is_used].all(axis=0)
-        means = _average_hours(np.vstack([np.nan_to_num(hourly), is_gap]), edges - hours.start)
-        drivers = np.where(means[-1] > 1e-6, np.nan, means[:-1])
+        hourly = hourly[is_used[_DRIVER_VARIABLES]]
+        parts = np.vstack([np.nan_to_num(hourly), np.isnan(hourly)])
+        means, gaps = np.split(_average_hours(parts, edges - hours.start), 2)
+        drivers = np.where(gaps > 1e-6, np.nan, means)
         anomalies = drivers - self.compute_profiles(drivers)
-        is_known = anomalies[0] == anomalies[0]
-        return Drivers(np.where(is_known, anomalies, 0), is_known)
+        return Drivers(anomalies, _DRIVER_VARIABLES[is_used[_DRIVER_VARIABLES]], has_unit_change)
 
 
 def build_grid(batch: SeriesBatch, origin: int, horizon: int) -> Grid:
@@ -122,6 +121,15 @@ def build_grid(batch: SeriesBatch, origin: int, horizon: int) -> Grid:
     day_types = calendar.step_day_types[offset : offset + day_count * day_steps : block_steps]
     day_types = day_types.reshape(day_count, -1)
     return Grid(step_seconds, origin_step, block_steps, day_steps // block_steps, day_types)
+
+
+def _interpolate_gaps(values: Doubles) -> None:
+    """Edit [variable, hour]. Both ends of a gap are known at the origin."""
+    for row in values:
+        (hours,) = (row == row).nonzero()
+        if len(hours) and len(gaps := np.isnan(row[hours[0] : hours[-1]]).nonzero()[0] + hours[0]):
+            gaps = gaps[np.diff(hours)[hours.searchsorted(gaps) - 1] <= MAX_INTERPOLATED_HOURS]
+            row[gaps] = np.interp(gaps, hours, row[hours])
 
 
 def _average_hours(hourly: Doubles, edges: Doubles) -> Doubles:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshfl.learning.weather.grid import MIN_HISTORY_DAYS, Doubles, Drivers, Grid, Mask
+from meshfl.learning.weather.grid import MIN_HISTORY_DAYS, Doubles, Grid, Mask
 
 # In blocks of a typical anomaly.
 RIDGE_PENALTY = 3.0
@@ -31,23 +31,28 @@ class WeatherFit(NamedTuple):
     plain_loads: Doubles
     # [device, future block]: the past error of the former over that of the latter.
     error_ratios: Doubles
-    # [device]: the share of the past anomalies that the signal surely explains. It is 0 with too
+    # [device]: the share of the past anomalies that the signal surely explains. It is NaN with too
     # few readings.
     skills: Doubles
+    # [device], in kW: the largest anomaly of the last day that the signal leaves unexplained.
+    recent_errors: Doubles
 
 
-def fit_weather(grid: Grid, drivers: Drivers, loads: Doubles, lead_count: int) -> WeatherFit:
-    """`loads` is the result of Grid.average_readings."""
+def fit_weather(grid: Grid, drivers: Doubles, loads: Doubles, lead_count: int) -> WeatherFit:
+    """`drivers` has rows of Drivers.anomalies, and `loads` is from Grid.average_readings."""
     past_count, profiles = grid.past_count, grid.compute_profiles(loads)
     anomalies = (loads - profiles)[:, :past_count]
     has_anomaly = anomalies == anomalies
     anomalies = np.where(has_anomaly, anomalies, 0)
+    recent = slice(past_count - grid.day_blocks, past_count)
+    recent_anomalies = anomalies[:, recent]
     scales = np.abs(anomalies).sum(axis=1, keepdims=True) / _count_blocks(has_anomaly)[:, None]
     anomalies = (anomalies / (scales + 1e-12)).clip(-MAX_ANOMALY, MAX_ANOMALY)
-    is_fitted = has_anomaly & drivers.is_known[:past_count]
-    signals = _fit_signals(grid, drivers.anomalies, anomalies, is_fitted)
+    # Where only some variables have a gap, those count as usual for the time of day.
+    is_fitted = has_anomaly & np.isfinite(drivers[:, :past_count]).any(axis=0)
+    signals = _fit_signals(grid, np.nan_to_num(drivers), anomalies, is_fitted)
     skills = _estimate_skills(grid, anomalies * is_fitted, signals[:, :past_count] * is_fitted)
-    skills *= is_fitted.sum(axis=1) >= (MIN_HISTORY_DAYS - 1) * grid.day_blocks
+    skills[is_fitted.sum(axis=1) < (MIN_HISTORY_DAYS - 1) * grid.day_blocks] = np.nan
     past_signals = signals[:, :past_count] * has_anomaly
     # [device, feature, origin]
     states = np.stack(
@@ -70,6 +75,7 @@ def fit_weather(grid: Grid, drivers: Drivers, loads: Doubles, lead_count: int) -
         profiles[:, future] + terms[:, 2] * scales,
         terms[:, 3],
         skills,
+        np.abs(recent_anomalies - past_signals[:, recent] * scales).max(axis=1),
     )
 
 

@@ -12,7 +12,6 @@ from meshfl.weather.issues import (
     MISSING_CODE,
     RETENTION_SECONDS,
     VARIABLES,
-    count_hours,
     get_issue_key,
     select_retained_issues,
 )
@@ -20,8 +19,7 @@ from meshfl.weather.wire.messages import Issue
 
 Codes = NDArray[np.uint8]
 
-# Longer steps leave too few values for a fit.
-MAX_STEP_SECONDS = 6 * HOUR_SECONDS
+_MISSING_BYTE = bytes([MISSING_CODE])
 _SERIALS = count()
 _MINIMUMS = np.array([[variable.minimum] for variable in VARIABLES])
 _RESOLUTIONS = np.array([[variable.resolution] for variable in VARIABLES])
@@ -35,15 +33,17 @@ class ZoneWeather:
         self._forecasts = [issue for issue in ordered if issue.observation_delay is None]
         self._observations = [issue for issue in ordered if issue.observation_delay is not None]
         self._issue_times = [issue.issue_time for issue in self._forecasts]
+        # The forecasts that were known at the last origin, and the retained ones among them.
+        self._selection: tuple[slice, list[Issue]] = slice(0, 0), []
 
-    def find_issue_time(self, origin_time: int, step_seconds: int) -> int | None:
-        """Return the time of the newest forecast, if it covers the step after `origin_time`."""
-        known_count = bisect_right(self._issue_times, origin_time)
-        if known_count and step_seconds <= MAX_STEP_SECONDS:
-            newest = self._forecasts[known_count - 1]
-            end_time = (newest.first_hour + count_hours(newest)) * HOUR_SECONDS
-            if origin_time + 2 * step_seconds <= end_time:
-                return newest.issue_time
+    def find_issue_time(
+        self, origin_time: int, hours: range, variables: Sequence[int] = range(len(VARIABLES))
+    ) -> int | None:
+        """Return the time of the newest forecast with a value of `variables` within `hours`."""
+        for issue in reversed(self._select_forecasts(origin_time)):
+            start, stop = (max(hour - issue.first_hour, 0) for hour in (hours.start, hours.stop))
+            if any(issue.codes[index][start:stop].strip(_MISSING_BYTE) for index in variables):
+                return issue.issue_time
         return None
 
     def read_hours(self, origin_time: int, hours: range) -> NDArray[np.float64]:
@@ -52,21 +52,17 @@ class ZoneWeather:
         An hour has its newest forecast, which has errors like those of the future hours. Only an
         hour without any has its observation.
         """
-        times = origin_time - RETENTION_SECONDS, origin_time
-        known = self._forecasts[slice(*(bisect_right(self._issue_times, time) for time in times))]
-        forecasts = _overlay_issues(select_retained_issues(known), hours, origin_time)
+        forecasts = _overlay_issues(self._select_forecasts(origin_time), hours, origin_time)
         observations = _overlay_issues(self._observations, hours, origin_time)
         codes = np.where(forecasts == MISSING_CODE, observations, forecasts)
         return np.where(codes == MISSING_CODE, np.nan, _MINIMUMS + codes * _RESOLUTIONS)
 
-
-def find_issue_times(
-    weathers: Iterable[ZoneWeather | None], origin_time: int, step_seconds: int
-) -> list[int | None]:
-    return [
-        weather.find_issue_time(origin_time, step_seconds) if weather else None
-        for weather in weathers
-    ]
+    def _select_forecasts(self, origin_time: int) -> list[Issue]:
+        times = origin_time - RETENTION_SECONDS, origin_time
+        known = slice(*(bisect_right(self._issue_times, time) for time in times))
+        if known != self._selection[0]:
+            self._selection = known, select_retained_issues(self._forecasts[known])
+        return self._selection[1]
 
 
 def _overlay_issues(issues: Sequence[Issue], hours: range, origin_time: int) -> Codes:

@@ -201,6 +201,7 @@ class ForecastHandlers:
             overload_probability=rating_kw
             and forecast.peak.compute_overload_probability(rating_kw),
             weather_issue_time=None if issue_time is None else _convert_timestamp(issue_time),
+            weather_ignored_reason=forecast.weather_ignored_reason,
         )
 
 

@@ -1,0 +1,123 @@
+"""Weather as providers deliver it is used, or the forecast says why not. No network takes part."""
+
+import numpy as np
+import pytest
+
+from meshfl.learning.stages import run_stages
+from meshfl.learning.weather import outcomes
+from meshfl.learning.weather.correction import correct_loads
+from meshfl.learning.weather.unit_changes import remove_former_units
+from meshfl.learning.weather.zone_weather import ZoneWeather
+from meshfl.readings.series import SeriesBatch
+from meshfl.weather.issues import MISSING_CODE, VARIABLES
+from meshfl.weather.wire.messages import Issue
+
+# The last reading is that of 17:00 on day 28, and the forecast has 24 hourly steps.
+FIRST_HOUR, ORIGIN, HORIZON = 20_000 * 24, 28 * 24 + 17, 24
+HOURS = np.arange(ORIGIN + 49)
+IS_FUTURE = HOURS > ORIGIN
+ISSUE_TIME = (FIRST_HOUR + ORIGIN) * 3600 - 60
+NOON_LEAD, HALF_WIDTH_KW = 18, 2
+USED = outcomes.WeatherOutcome(ISSUE_TIME)
+
+
+def build_weather():
+    """Return [variable, hour]. A week of dull days precedes a clear one."""
+    days = HOURS // 24
+    clearness = np.select(
+        [days > 28, days > 21], [1, 0.2], np.take([0.5, 1, 0.2, 0.7, 1], days % 5)
+    )
+    irradiance = 900 * clearness * (-np.cos(2 * np.pi * HOURS / 24)).clip(0)
+    waves = np.sin(1.3 * HOURS / 24) + 0.7 * np.sin(2.9 * HOURS / 24)
+    return np.array([5 + 3 * waves, irradiance, 6 + 2 * waves])
+
+
+def compute_solar_loads():
+    return 40 - 0.15 * build_weather()[1]
+
+
+def encode_rows(values):
+    codes = [
+        np.rint((row - v.minimum) / v.resolution) for v, row in zip(VARIABLES, values, strict=True)
+    ]
+    return tuple(bytes(np.nan_to_num(row, nan=MISSING_CODE).astype("u1")) for row in codes)
+
+
+def correct_forecast(values, readings, other_issues=()):
+    """The forecast without weather repeats the last day. Return the loads, and the outcome."""
+    weather = ZoneWeather(
+        [
+            Issue("", ISSUE_TIME + 60, FIRST_HOUR, encode_rows(values[:, ~IS_FUTURE]), 0),
+            Issue("", ISSUE_TIME, FIRST_HOUR + ORIGIN + 1, encode_rows(values[:, IS_FUTURE])),
+            *other_issues,
+        ]
+    )
+    past = readings[None, ~IS_FUTURE].astype(np.float32)
+    plain = past[:, -HORIZON:] + np.float32([0, 0, -HALF_WIDTH_KW, HALF_WIDTH_KW])[:, None, None]
+    loads, batch = plain.copy(), SeriesBatch(past, FIRST_HOUR, 3600, "UTC")
+    [outcome] = run_stages(correct_loads(loads, batch, [ORIGIN], [weather]))
+    assert (loads != plain).any() == (outcome.issue_time is not None)
+    return loads[:, 0], outcome
+
+
+def test_a_clear_day_after_a_dull_week_reaches_its_export_peak():
+    (_, median, lower, upper), outcome = correct_forecast(build_weather(), compute_solar_loads())
+    assert outcome == USED and median[NOON_LEAD] == pytest.approx(-95, abs=5)
+    assert upper[NOON_LEAD] - lower[NOON_LEAD] > 10 * HALF_WIDTH_KW
+
+
+def test_a_load_that_has_stopped_following_the_weather_shifts_little():
+    readings = np.where(HOURS > ORIGIN - 48, 0, compute_solar_loads())
+    loads, _ = correct_forecast(build_weather(), readings)
+    assert np.abs(loads[1]).max() <= HALF_WIDTH_KW
+
+
+@pytest.mark.parametrize(
+    ("variables", "is_missing"),
+    [
+        pytest.param([0, 1, 2], IS_FUTURE & (HOURS < 29 * 24), id="starts tomorrow"),
+        pytest.param([0, 1, 2], HOURS % 6 > 0, id="a row every 6 hours"),
+        pytest.param([0], HOURS > ORIGIN + 6, id="the temperature ends early"),
+        pytest.param([0], ~IS_FUTURE & (HOURS % 240 > 70), id="the past temperature has gaps"),
+    ],
+)
+def test_weather_with_gaps_is_used(variables, is_missing):
+    values = build_weather()
+    values[np.ix_(variables, is_missing)] = np.nan
+    loads, outcome = correct_forecast(values, compute_solar_loads())
+    assert outcome == USED and loads[1, NOON_LEAD] < -80
+
+
+def test_a_later_issue_for_a_past_hour_does_not_displace_the_forecast():
+    later = Issue("", ISSUE_TIME + 1, FIRST_HOUR + ORIGIN - 3, (b"\x8c", b"", b""))
+    loads, outcome = correct_forecast(build_weather(), compute_solar_loads(), [later])
+    assert outcome == USED and loads[1, NOON_LEAD] < -80
+
+
+def test_a_forecast_that_the_weather_does_not_change_has_the_reason():
+    values, solar = build_weather(), compute_solar_loads()
+    is_old = HOURS < ORIGIN - 72
+    noise = np.random.default_rng(0).normal(50, 5, len(HOURS))
+    assert correct_forecast(np.where(is_old, np.nan, values), solar)[1] == outcomes.SHORT_HISTORY
+    assert correct_forecast(np.where(IS_FUTURE, np.nan, values), solar)[1] == outcomes.NO_ISSUE
+    assert correct_forecast(values, np.where(is_old, np.nan, solar))[1] == outcomes.FEW_READINGS
+    assert correct_forecast(values, noise)[1] == outcomes.NO_SKILL
+
+
+@pytest.mark.parametrize("is_converted", [IS_FUTURE, ~IS_FUTURE, HOURS < ORIGIN - 72])
+@pytest.mark.parametrize(("variable", "factor", "offset"), [(0, 1.8, 32), (2, 3.6, 0)])
+def test_a_variable_whose_unit_has_changed_is_ignored(variable, factor, offset, is_converted):
+    values = np.full((3, len(HOURS)), np.nan)
+    values[variable] = row = build_weather()[variable].copy()
+    readings = 100 - 5 * row
+    assert correct_forecast(values, readings)[1] == USED
+    values[variable, is_converted] = factor * row[is_converted] + offset
+    assert correct_forecast(values, readings)[1] == outcomes.UNIT_CHANGE
+
+
+def test_a_cold_spell_a_storm_and_a_gust_are_no_change_of_unit():
+    values, onset = build_weather(), np.interp(HOURS, [ORIGIN, ORIGIN + 8], [0, 1])
+    values[0] -= 25 * onset
+    values[2] += 15 * onset
+    values[2, 300] *= 4
+    assert not remove_former_units(values) and np.isfinite(values).all()
