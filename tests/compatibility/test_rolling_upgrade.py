@@ -1,6 +1,7 @@
 """Real nodes of two releases train together, and an epoch then raises the protocol level."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -29,6 +30,8 @@ from tests.support.waiting import wait_until
 
 NODES = range(10)
 GATEWAY, OLD_DISK_NODE, LATE_NODE, STRAGGLER = 3, 4, 8, 9
+# Release 0.5.0 logs this now and then for a lost connection. The step to the next release must not.
+PREVIOUS_TRACEBACK = re.compile(r'Traceback.*\n(  File "uvloop/.*\n)+.*the handler is closed\n')
 
 
 class Release(NamedTuple):
@@ -54,6 +57,10 @@ class MixedFleet(ProcessFleet):
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("PYTHONPATH", str((release or self.old).source_directory))
             super().start_node(node)
+
+    def read_log(self, node):
+        log = super().read_log(node)
+        return PREVIOUS_TRACEBACK.sub("", log) if self.new == CURRENT else log
 
     def install_release(self, node, release):
         self.stop_node(node)
@@ -127,8 +134,11 @@ def raise_level(fleet):
     )
     assert fleet.get_fleet().protocol_level == fleet.old.level
 
+    # A node of the old release can hold the role briefly, and must not be upgraded here.
     proposer = wait_until(
-        lambda: [node for node in NODES if fleet.get_client(node).get_summary().proposer_ids]
+        lambda: [
+            node for node in NODES[:LATE_NODE] if fleet.get_client(node).get_summary().proposer_ids
+        ]
     )[0]
     fleet.stop_node(LATE_NODE)
     fleet.start_node(LATE_NODE, fleet.new)

@@ -1,8 +1,9 @@
-"""Lets long computations on the event loop give way to I/O."""
+"""Lets long computations on the event loop give way to I/O, and reports the loop's errors."""
 
 import asyncio
 import time
 from collections.abc import Callable
+from typing import Any
 
 # A request on a new connection takes about seven iterations of the event loop. A single `sleep(0)`
 # would put a computation between each two.
@@ -28,3 +29,13 @@ async def yield_until_idle(
         await asyncio.sleep(0)
         is_idle = get_time() - start_time < IDLE_ITERATION_SECONDS
         idle_count = idle_count + 1 if is_idle else 0
+
+
+def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Log the error, unless uvloop has flushed TLS records to a connection that was just lost.
+
+    uvloop raises RuntimeError there, and so logs what it ignores for any OSError.
+    """
+    error, is_tls = context.get("exception"), context["message"] == "Fatal error on SSL protocol"
+    if not (is_tls and isinstance(error, RuntimeError) and "the handler is closed" in str(error)):
+        loop.default_exception_handler(context)

@@ -20,6 +20,7 @@ from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config, read_provisioning
+from meshfl.node.event_loop import report_loop_error
 from meshfl.node.garbage_collection import collect_frozen_garbage, enable_collection
 from meshfl.node.heap import (
     MAX_TRIMMED_DEVICE_COUNT,
@@ -111,6 +112,7 @@ async def _serve(
     workload_factory: WorkloadFactory | None,
     prepare_node: Callable[[Node], None] | None,
 ) -> None:
+    asyncio.get_running_loop().set_exception_handler(report_loop_error)
     create_node = partial(Node, options, config, stores, workload_factory)
     try:
         node = create_node()
