@@ -24,7 +24,7 @@ def replace_stores(monkeypatch):
         return next((s.models[version] for s in survivors if version in s.models), None)
 
     archive = SimpleNamespace(
-        read_model=lambda store, key: key if key in store.values() else None,
+        read_candidate_model=lambda store, key: key if key in store.values() else None,
         list_versions=lambda store: [
             SimpleNamespace(version=Version("c1", number, 1, key)) for number, key in store.items()
         ],

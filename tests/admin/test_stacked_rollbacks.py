@@ -30,7 +30,7 @@ def build_survivor(monkeypatch, models):
 
     def limit_models(survivor, max_version):
         version = max(key for key in models if key <= (max_version or key))
-        return SimpleNamespace(newest_models={"c1": (version, models[version])})
+        return SimpleNamespace(epoch=NO_EPOCH, newest_models={"c1": (version, models[version])})
 
     monkeypatch.setattr(recovered_models, "find_saved_model", find_saved_model)
     monkeypatch.setattr(recovered_models, "limit_models", limit_models)

@@ -69,9 +69,8 @@ def run_epoch(random, search, present, head):
             node.archive.rounds["c1"].add(version.round)
     final_rounds = list_final_rounds(inputs.report.coverage, head, clusters)
     chains = plan_chains(head, clusters, final_rounds, holders, inputs)
-    epoch = build_epoch(
-        head.number + 1, head.roster, b"", clusters, final_rounds=final_rounds, chains=chains
-    )
+    parts = head.number + 1, head.roster, b"", clusters
+    epoch = build_epoch(*parts, final_rounds=final_rounds, chains=chains, level=2)
     # A new replica that misses the record is the worst case.
     skipping = [
         n for n in present if n.location not in head.replicated_ids and random.random() < 0.5

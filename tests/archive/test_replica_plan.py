@@ -65,14 +65,14 @@ def test_a_field_replica_may_be_absent_for_as_long_as_its_replacement_would_pull
 
 
 def search_waves(chain, waves, held_rounds=()):
-    """Return the unheld rounds after collect waves with the given voters."""
+    """Return the progress after collect waves with the given voters."""
     head = build_epoch(9, range(9), clusters=CLUSTERS, chains=(chain,))
     search, coverage = MissingRoundSearch(), encode_coverage({"c1": BitMap(held_rounds)})
     for voters in waves:
         locations = (replica.location for replica in chain.replicas if replica.location in voters)
         report = ArchiveReport(coverage, tuple(ReplicaReport(n, n, {"c1": 0}) for n in locations))
-        unheld_rounds = search.add_wave(head, report, BitMap(voters), BitMap())
-    return unheld_rounds
+        progress = search.add_wave(head, report, BitMap(voters), BitMap())
+    return progress
 
 
 @pytest.mark.parametrize("replica_index", [1, None])
@@ -85,8 +85,8 @@ def test_waves_add_up_unless_an_absent_replica_may_have_pulled_the_round(
 ):
     replicas, missing_rounds = (ChainReplica(1, replica_index),), encode_rounds(BitMap([2]))
     chain = Chain("c1", replicas=replicas, missing_rounds=missing_rounds)
-    unheld_rounds = search_waves(chain, [set(range(9)) - {absent} for absent in absent_voters])
-    assert unheld_rounds == ({"c1": BitMap([2])} if is_lost else {})
+    search = search_waves(chain, [set(range(9)) - {absent} for absent in absent_voters])
+    assert search.rounds == ({"c1": BitMap([2])} if is_lost else {})
 
 
 @pytest.mark.parametrize(
@@ -95,7 +95,22 @@ def test_waves_add_up_unless_an_absent_replica_may_have_pulled_the_round(
 def test_a_round_is_lost_only_if_all_voters_were_asked_for_it(has_all_voters, expected):
     missing_rounds, lost_rounds = encode_rounds(BitMap([2, 3])), encode_rounds(BitMap([1]))
     chain = Chain("c1", missing_rounds=missing_rounds, lost_rounds=lost_rounds)
-    unheld_rounds = search_waves(chain, [range(8 + has_all_voters)], held_rounds=[1, 3])
-    planned = plan_chain(chain, held_rounds=[1, 3], unheld_rounds=unheld_rounds)
+    search = search_waves(chain, [range(8 + has_all_voters)], held_rounds=[1, 3])
+    planned = plan_chain(chain, held_rounds=[1, 3], search=search)
     gaps = planned.missing_rounds, planned.lost_rounds
     assert tuple(list(decode_rounds(rounds)) for rounds in gaps) == expected
+
+
+@pytest.mark.parametrize(("level", "expected"), [(1, []), (2, [2])])
+def test_a_new_proposer_continues_the_search_only_for_the_rounds_that_it_covered(level, expected):
+    def plan_next_chain(chain, absent_voter, held_rounds):
+        head = build_epoch(9, range(9), clusters=CLUSTERS, chains=(chain,), level=level)
+        report = ArchiveReport(encode_coverage({"c1": BitMap(held_rounds)}))
+        present = BitMap(range(9)) - BitMap([absent_voter])
+        search = MissingRoundSearch().add_wave(head, report, present, BitMap())
+        return plan_chains(head, CLUSTERS, (), {}, ChainInputs(report, search=search))[0]
+
+    chain = Chain("c1", missing_rounds=encode_rounds(BitMap([2])))
+    for held_rounds, lost_rounds in (([1, 3, 4], expected), ([1, 4], [])):
+        planned = plan_next_chain(plan_next_chain(chain, 7, held_rounds), 8, held_rounds)
+        assert list(decode_rounds(planned.lost_rounds)) == lost_rounds

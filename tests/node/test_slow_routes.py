@@ -23,7 +23,7 @@ def test_the_metrics_let_the_node_run_between_slow_sensors(monkeypatch):
     node.host.specs = {index: MagicMock(index=index) for index in range(3)}
     node.forecasting.workload.get_sensor_status = get_sensor_status
     monkeypatch.setattr(metrics, "find_stale_causes", lambda *_: [])
-    asyncio.run(metrics.NodeCollector(node, MagicMock()).inspect_sensors())
+    asyncio.run(metrics.NodeCollector(node, MagicMock(), MagicMock()).inspect_sensors())
     assert [event for event in events if event != "turn"] == [0, 2]
     assert events[:3] == [0, "turn", 2]
     assert not node.driver.request_gate.mock_calls
@@ -45,6 +45,6 @@ def test_unanswered_listings_do_not_block_the_download_of_a_model():
         assert not any(listing.done() for listing in listings)
 
     node = MagicMock()
-    node.host.health.max_valid_version = None
+    node.host.health.max_valid_version = node.host.archive.max_valid_version = None
     node.host.find_current_device().keeper.create_lookup().find_versions = find_versions
     asyncio.run(run_queries())

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
+from meshfl.archive.round_search import SearchProgress
 from meshfl.archive.save_ledger import list_unsaved_rounds
 from meshfl.archive.wire.reports import ArchiveReport, VersionHolder
 from meshfl.archive.wire.round_coverage import decode_rounds, encode_rounds, list_due_rounds
@@ -37,8 +38,7 @@ class ChainInputs(NamedTuple):
     report: ArchiveReport = ArchiveReport()
     # The first few locations of its voters.
     locations: tuple[int, ...] = ()
-    # By cluster, the missing rounds that no voter's node has; see meshfl.archive.round_search.
-    unheld_rounds: Mapping[str, AbstractBitMap] = {}
+    search: SearchProgress = SearchProgress()
     revoked: AbstractBitMap = FrozenBitMap()
     has_field_links: bool = False
 
@@ -108,7 +108,14 @@ def _plan_gaps(chain: Chain, due_round: int, inputs: ChainInputs) -> Chain:
     """Every node reports the missing and lost rounds that it holds, but only replicas the rest."""
     found = decode_rounds((inputs.report.coverage or {}).get(chain.cluster_id, b""))
     lost = BitMap(decode_rounds(chain.lost_rounds))
-    lost.update(inputs.unheld_rounds.get(chain.cluster_id, ()))
+    searched = inputs.search.rounds.get(chain.cluster_id, FrozenBitMap())
+    if not inputs.search.unheard_voters:
+        lost |= searched
     lost -= found
     missing = BitMap(range(1, due_round + 1)) - found - lost
-    return replace(chain, missing_rounds=encode_rounds(missing), lost_rounds=encode_rounds(lost))
+    return replace(
+        chain,
+        missing_rounds=encode_rounds(missing),
+        lost_rounds=encode_rounds(lost),
+        unheard_voters=inputs.search.unheard_voters if missing and missing <= searched else b"",
+    )

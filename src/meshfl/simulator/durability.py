@@ -89,7 +89,7 @@ class DurabilityCheck:
                 held = (disk for disk in disks[node][first:] if disk.installed_time <= save_time)
                 holder, last = f"its holder {witness} on {node}", disks[node][-1]
                 if not any(key in disk.versions or key in disk.candidates for disk in held):
-                    yield f"{name} is not on the disk of {holder}"
+                    yield f"{name} names {holder}, whose disk does not hold it"
                 elif key in listed and not any(key in disk.versions for disk in disks[node]):
                     yield f"{name} is listed as saved, but was only a candidate of {holder}"
                 elif is_provable and node in self._settled_nodes and key in last.candidates:
