@@ -3,11 +3,14 @@
 import pytest
 
 from meshfl import api
+from meshfl.admin.change_signing import issue_change
 from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.branch_revocations import list_discarded_revocations
+from meshfl.node.changes import PolicyChange
 from meshfl.node.options import ExitCode
+from meshfl.protocol.policy import StartGeneration, find_first_epoch
 from tests.admin.test_life_cycle import READINGS
 from tests.operations.test_change_conflicts import copy_state, isolate_last_node, run_device_command
 from tests.support.commands import run_json
@@ -260,3 +263,19 @@ def test_a_resolution_reverses_the_discarded_settings_and_freezes(create_fleet):
         "gossip_steps": 2,
         "exchange_interval_rounds": 16,
     }
+
+
+@pytest.mark.parametrize("kept_side", ["local", "fleet"])
+def test_the_start_of_a_generation_outlasts_its_branch(create_fleet, kept_side):
+    fleet = create_fleet(6, 1)
+    copy = copy_state(fleet)
+    run_device_command(fleet.state, "replace", read_registry(fleet.state).device_ids[0])
+    with open_operator_state(copy) as state:
+        issue_change(state, lambda sequence: PolicyChange(sequence, StartGeneration(1)))
+        state.save_registry()
+    fleet.start_all()
+    published, resolving = (copy, fleet.state) if kept_side == "local" else (fleet.state, copy)
+    run_device_command(published, "publish")
+    run_device_command(resolving, "publish", "--keep", kept_side)
+    assert fleet.get_client(0).get_changes().changes == read_registry(resolving).changes
+    assert find_first_epoch(read_registry(resolving).build_change_log().directives) == 1

@@ -30,6 +30,7 @@ from meshfl.admin.replay import add_current_revocations, adopt_changes, discard_
 from meshfl.admin.resolution import (
     apply_kept_directives,
     issue_resolution,
+    repeat_generation,
     restore_routes,
     revoke_discarded_voters,
 )
@@ -219,6 +220,8 @@ def synchronize_changes(
         index_limit = max((gateway.head.voter_index_limit for gateway in gateways), default=0)
         revoke_discarded_voters(state, index_limit)
         repeat_branch_revocations(state)
+        if kept_side:
+            repeat_generation(state, chains)
         kept = set(state.registry.changes)
         for branch in dict.fromkeys(tuple(c for c in chain if c not in kept) for chain in chains):
             restore_routes(state, branch)

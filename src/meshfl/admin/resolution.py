@@ -31,6 +31,8 @@ from meshfl.protocol.policy import (
     Rollback,
     SetFrozen,
     SetSettings,
+    StartGeneration,
+    find_first_epoch,
     names_tried_setting,
 )
 from meshfl.protocol.settings import FleetSettings
@@ -84,6 +86,17 @@ def apply_kept_directives(
     signed += (directives[sequence] for sequence in directives if sequence >= start)
     for directive in signed:
         issue_change(state, partial(PolicyChange, directive=directive))
+
+
+def repeat_generation(state: OperatorState, other_chains: Sequence[Sequence[bytes]]) -> None:
+    """Sign a discarded StartGeneration again: a quorum may have accepted its first record."""
+    signed_changes = {signed for chain in other_chains for signed in chain}
+    changes = (open_change(signed, state.authority.verify_signature) for signed in signed_changes)
+    directives = (change.directive for change in changes if isinstance(change, PolicyChange))
+    first_epochs = (item.first_epoch for item in directives if isinstance(item, StartGeneration))
+    first_epoch = max(first_epochs, default=0)
+    if first_epoch > find_first_epoch(state.registry.build_change_log().directives):
+        issue_change(state, partial(PolicyChange, directive=StartGeneration(first_epoch)))
 
 
 def _restore_settings(
