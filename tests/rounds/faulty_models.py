@@ -1,6 +1,7 @@
 """Custom models that misbehave, for real nodes to load."""
 
 import os
+import time
 from pathlib import Path
 
 import numpy as np
@@ -52,3 +53,20 @@ class NotFiniteModel(TrendModel):
         forecasts = super().predict_loads(parameters, window)
         forecasts[window.loads.max(axis=1) < 0] = np.nan
         return forecasts
+
+
+class CrashingModel(TrendModel):
+    def compute_updates(self, parameters, window, round_number):
+        os._exit(3)
+
+
+class SlowModel(TrendModel):
+    """An update lasts while the failure file exists, and writes to that file when it starts."""
+
+    def compute_updates(self, parameters, window, round_number):
+        path = Path(os.environ[FAILURE_PATH_VARIABLE])
+        if path.exists():
+            path.write_text("started")
+        while path.exists():
+            time.sleep(0.05)
+        return super().compute_updates(parameters, window, round_number)

@@ -7,7 +7,10 @@ from pathlib import Path
 import pytest
 import safetensors.numpy
 
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.errors import InputError
 from tests.rounds.faulty_models import FAILURE_PATH_VARIABLE
+from tests.support.commands import run_command
 from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until
 
@@ -70,3 +73,25 @@ def test_a_model_that_worsens_every_round_stays_near_its_first_version(create_cu
         models = [model for _, model in sorted(list_saved_versions(fleet))]
     offsets = [safetensors.numpy.load(model)["offset"][0] for model in models]
     assert max(offsets) < 1.04 * offsets[0]
+
+
+def test_a_model_that_ends_its_process_is_refused_and_stops_no_node(create_custom_fleet):
+    with create_custom_fleet("PositiveLoadModel") as fleet:
+        fleet.start_all()
+        setting = "model=tests.rounds.faulty_models:CrashingModel"
+        with pytest.raises(InputError, match="with exit status 3"):
+            run_command("fleet", "set", setting, "--state", fleet.state, "--wait", 120)
+        fleet.wait_for_new_version(0, 1)
+        fleet.check_histories()
+
+
+@pytest.mark.xfail(strict=True, raises=NodeError, reason="docs/reference/known-issues.md")
+def test_a_node_responds_during_a_long_update(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
+    monkeypatch.setenv(FAILURE_PATH_VARIABLE, str(path := tmp_path / "failure"))
+    options = "--model", "tests.rounds.faulty_models:SlowModel"
+    with closing(ProcessFleet(tmp_path, 5, 1, init_options=options)) as fleet:
+        fleet.start_all()
+        path.touch()
+        wait_until(path.read_text)
+        NodeClient(fleet.get_entry(0).api_url, timeout_seconds=3).send_request("GET", "/healthz")

@@ -15,7 +15,7 @@ from meshfl.checker.capture import CaptureWriter
 from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.host.host import Host
-from meshfl.learning.trial import run_trial
+from meshfl.learning.trial_process import start_trial
 from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.changes import (
     DeviceReset,
@@ -433,7 +433,7 @@ class Node:
             directives=self.changes.directives,
             incarnations=self.changes.incarnations,
             load_workload=self.forecasting.replace_workload if self.forecasting else None,
-            run_trial=run_trial if self.forecasting else None,
+            run_trial=start_trial if self.forecasting else None,
             verify_weather=self.credentials.verify_relayed_weather,
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,
