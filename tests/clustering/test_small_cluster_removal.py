@@ -1,9 +1,11 @@
 """Which clusters of under 3 members end after a recovery."""
 
 import pytest
+from pyroaring import BitMap
 
 from meshfl.consensus.events import ProposeRecord
 from meshfl.membership import planner
+from meshfl.protocol.member_table import FORMER_MEMBER_OFFSET
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Version
 
@@ -30,8 +32,15 @@ def test_a_recovered_cluster_ends_only_if_it_can_return_or_was_resumed(
         for index, count in enumerate(member_counts)
     )
     policy = Policy(is_frozen=is_frozen, freeze_exceptions=exceptions)
-    record = ProposeRecord(frozenset(), b"partition", entries, policy)
-    kept = planner._remove_small_clusters(
-        record, {"g-0"} if was_resumed else (), is_surveyed=not is_frozen, needs_version=True
-    )
-    assert kept == expected
+    # Each cluster has one lost member.
+    table = bytes([FORMER_MEMBER_OFFSET, FORMER_MEMBER_OFFSET + 1])
+    record = ProposeRecord(frozenset(), b"partition", entries, policy, member_table=table)
+
+    def list_kept_clusters(revoked):
+        resumed_ids = {"g-0"} if was_resumed else ()
+        return planner._remove_small_clusters(
+            record, resumed_ids, BitMap(revoked), is_surveyed=not is_frozen, needs_version=True
+        )
+
+    assert list_kept_clusters([]) == expected
+    assert list_kept_clusters([0]) == [1]
