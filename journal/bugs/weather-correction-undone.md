@@ -12,3 +12,6 @@ instead, and left a history of fixed lead with 2 hours a day.
 
 **Cost.** A retained issue still stands for up to 12 past hours that dropped issues had revised. Nodes of 0.5.0 retain other issues, so forecasts differ slightly during
 an upgrade.
+
+With all changes to the correction, the substations' error a day ahead went from 0.833 to 0.837 of that without weather (seed 41), and that of six
+generated solar sites from 0.848 to 0.820. Retaining every issue would remove the remaining fault, for 75% more history at four issues a day (computed).

@@ -121,3 +121,11 @@ def test_a_cold_spell_a_storm_and_a_gust_are_no_change_of_unit():
     values[2] += 15 * onset
     values[2, 300] *= 4
     assert not remove_former_units(values) and np.isfinite(values).all()
+
+
+@pytest.mark.xfail(strict=True, reason="a calm in km/h resembles a breeze in m/s")
+def test_a_change_of_unit_during_a_calm_is_noticed():
+    values = build_weather()
+    values[2] *= np.interp(np.abs(HOURS - ORIGIN), [2, 24], [0.1, 1])
+    values[2, IS_FUTURE] *= 3.6
+    assert remove_former_units(values)

@@ -89,3 +89,32 @@ def test_more_zones_cost_a_device_little_and_an_idle_relay_is_silent():
             stores = [host.weather.find_store(i) for host in hosts for i in host.specs if i]
             assert all(len(store.logs) == 1 for store in stores)
     assert 300 < means[0] < means[1] < min(2 * means[0], 30_000 / 4)
+
+
+@pytest.mark.parametrize(
+    "is_repeated",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="routes lead to the newest gateway")
+        ),
+    ],
+)
+def test_a_returning_device_gets_the_zone_of_an_earlier_gateway(is_repeated):
+    with start_simulation("wisun-150", 300, device_count=60, zones_per_axis=30) as simulation:
+        simulation.run_for(600)
+        hosts = simulation.get_hosts()
+        node, host = list(hosts.items())[len(hosts) // 2]
+        index, neighbor = list(host.specs)[:2]
+        issues = build_issues([zone := host.specs[index].weather_zone], [0])
+        simulation.apply_action(SetDeviceRunning(node, index, False))
+        for post in (59, 1, issues), (neighbor, 2, build_issues(["other"], [0])):
+            simulation.post_weather(build_weather_post(*post))
+            simulation.run_for(600)
+        simulation.apply_action(SetDeviceRunning(node, index, True))
+        simulation.run_for(1800)
+        if is_repeated:
+            simulation.post_weather(build_weather_post(59, 3, []))
+            simulation.run_for(600)
+        logs = host.weather.get_store(index).logs
+        assert zone in logs and [signed.issue for signed in logs[zone].decode_issues()] == issues

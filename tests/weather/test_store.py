@@ -239,3 +239,10 @@ def test_the_retained_issues_do_not_depend_on_the_publications(seed):
     for issue in issues:
         retained = select_retained_issues([*retained, issue])
     assert retained == select_retained_issues(issues)
+
+
+@pytest.mark.xfail(strict=True, reason="a retained issue stands for the next 12 hours")
+def test_an_issue_that_a_regular_one_has_replaced_does_not_return():
+    issues = [build_issue(hour, code=9 if hour == 30 else 1) for hour in range(0, 240, 6)]
+    values = ZoneWeather(issues).read_hours(240 * 3600, range(36, 240))
+    assert (values[0] == -64.5).all()
