@@ -54,7 +54,7 @@ The default penalty and steps are still those of the selected run. It reads only
 | A lone spike three steps ago raises the mean by at most 10% | Passes | 12% |
 | The day-ahead total after a day at 1.4 times the load is within 7% | Passes | 9% too low |
 
-The last two are now expected failures, with their limits unchanged. Training again until they pass would repeat the selection.
+Training again until the last two pass would repeat the selection. [Two changes outside the perceptron](bugs/calibration-lottery.md) made them pass, with their limits unchanged.
 
 The network and the adapter's basis are from commit 26ac734f. Their commands now see the sampled lags, so they give other files than the shipped ones.
 

@@ -106,6 +106,34 @@ def inject_outage(episode: Episode, random) -> None:
     episode.change_load(gain=0)
 
 
+def end_change(episode: Episode, random) -> None:
+    """End the change after 1.5 to 48 hours. Unlike after a fault, origins within it are scored."""
+    stop = episode.onset + max(episode.draw_duration(random, 1.5, 48), episode.min_elapsed_steps)
+    episode.gains[stop:], episode.offsets[stop:] = 1, 0
+    episode.readings = episode.true_loads
+
+
+def inject_ending_outage(episode: Episode, random) -> None:
+    inject_outage(episode, random)
+    end_change(episode, random)
+
+
+def inject_ending_transfer(episode: Episode, random) -> None:
+    inject_constant(episode, random)
+    end_change(episode, random)
+
+
+def inject_overcast_day(episode: Episode, random) -> None:
+    """The meter has always had a solar plant. Scoring starts at 10:00 on its first overcast day."""
+    days = np.cumsum(np.diff(episode.hours, prepend=0) < 0)
+    output = episode.scale * draw_log_uniform(random, 0.5, 2) * compute_daylight(episode)
+    output *= random.uniform(0.65, 1, days[-1] + 1)[days]
+    episode.baseline -= output
+    is_overcast = days == days[episode.onset] + 1
+    episode.change_load(offset=random.uniform(0.65, 0.95) * output * is_overcast)
+    episode.scored_start = int((is_overcast & (episode.hours >= 10)).argmax())
+
+
 def inject_ended_outage(episode: Episode, random) -> None:
     episode.readings[episode.draw_fault(random, 2, 120)] = 0
 
@@ -177,8 +205,12 @@ def inject_ramp(episode: Episode, random) -> None:
     episode.change_load(gain=final_gain ** progress.clip(0, 1))
 
 
+def compute_daylight(episode: Episode) -> np.ndarray:
+    return np.maximum(np.cos((episode.hours - 12.5) * np.pi / 12), 0) ** 1.5
+
+
 def inject_solar_plant(episode: Episode, random) -> None:
-    shape = np.maximum(np.cos((episode.hours - 12.5) * np.pi / 12), 0) ** 1.5
+    shape = compute_daylight(episode)
     episode.change_load(offset=-episode.scale * draw_log_uniform(random, 1, 5) * shape)
     episode.scored_start = episode.onset + episode.day_steps
 
@@ -212,6 +244,9 @@ EVENTS = {
     "new solar plant": inject_solar_plant,
     "meter swap": inject_meter_swap,
     "clock shift": inject_clock_shift,
+    "ending outage": inject_ending_outage,
+    "ending transfer": inject_ending_transfer,
+    "overcast day": inject_overcast_day,
 }
 # These measure generalization, so no model may train on them or on events that include them.
 UNTRAINED_EVENTS = "ramp", "meter swap", "clock shift"

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from meshfl.learning.error_codes import remove_error_codes
+from meshfl.learning.error_codes import remove_error_codes, remove_lone_spikes
 from meshfl.learning.rounding import round_readings
 from tests.learning.support import create_buffer, create_workload, generate_loads
 from tests.learning.test_forecast_faults import forecast_histories
@@ -86,3 +86,15 @@ def test_a_load_that_equals_a_code_is_a_fresh_reading():
     loads = [*np.random.default_rng(0).uniform(800, 1100, 960), 999]
     workload = create_workload(create_buffer([loads, [*loads[:-1], 950]]))
     assert workload.get_sensor_status(0) == workload.get_sensor_status(1)
+
+
+@pytest.mark.parametrize(
+    ("columns", "is_removed"), [([90], True), ([99], False), ([80, 90], False)]
+)
+@pytest.mark.parametrize("spike_kw", [40, -40])
+def test_only_a_single_spike_that_has_ended_is_a_gap(columns, is_removed, spike_kw):
+    values = np.full((1, 110), np.nan, np.float32)
+    values[0, :100] = 10
+    values[0, columns] = spike_kw
+    remove_lone_spikes(values)
+    assert np.flatnonzero(np.isnan(values[0, :100])).tolist() == (columns if is_removed else [])

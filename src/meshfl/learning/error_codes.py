@@ -16,6 +16,8 @@ from meshfl.learning.rounding import round_readings
 # under 300 kW from counting as one, however small its standby load is.
 _MIN_FAULT_RATIO, _STANDBY_KW = 30, 10
 _MAX_CODE_COUNT = 2
+# A single reading needs only this factor.
+_MIN_SPIKE_RATIO = 3
 # The rounding makes a steady load as exact as a code, so only its value separates them. A code is
 # the limit of a register, in kW or in tenths of one, or exceeds what a feeder carries.
 _MIN_ARBITRARY_CODE_KW = 30_000
@@ -67,3 +69,16 @@ def _select_faults(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -
     # What has not ended may be a step.
     last_step = int(np.flatnonzero(np.isfinite(series) & ~is_high)[-1])
     return is_high & (np.arange(len(series)) < last_step)
+
+
+def remove_lone_spikes(values: Floats) -> None:
+    """Edit `values`, [device, step]: an ended reading far above all others of its row is a gap.
+
+    The bound of a forecast excludes that load anyway, but it would pass for a sign of a step.
+    """
+    magnitudes, rows = np.fmax(np.abs(values), 0), np.arange(len(values))
+    columns = magnitudes.argmax(axis=1)
+    peaks, magnitudes[rows, columns] = magnitudes[rows, columns], 0
+    for row in np.flatnonzero(peaks > _MIN_SPIKE_RATIO * magnitudes.max(axis=1)):
+        if magnitudes[row, columns[row] :].any():
+            values[row, columns[row]] = np.nan

@@ -6,9 +6,6 @@ An example's weight depends only on what a forecast sees, so the mean that it le
 The result depends on the options but --workers, and on the rounding of the BLAS kernels.
 """
 
-import argparse
-import multiprocessing
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +19,11 @@ from meshfl.learning.analog.calibration import (
 )
 from meshfl.learning.analog.network import MEAN, apply_network
 from meshfl.learning.analog.optimizer import Optimizer, schedule_rate
-from meshfl.learning.analog.parameters import load_pretrained_parameters, save_parameters
+from meshfl.learning.analog.parameters import load_pretrained_parameters
+from meshfl.learning.analog.perceptron_training import (
+    draw_perceptron_parameters,
+    run_training_command,
+)
 from meshfl.learning.analog.pretraining_data import GROUP_EXAMPLE_COUNT, generate_examples
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
@@ -68,10 +69,8 @@ def generate_samples(seed: tuple[int, int]) -> Samples:
 
 
 def train_calibration(samples: Samples, step_count: int, seed: int) -> Parameters:
-    random, parameters = np.random.default_rng(seed), {}
-    for name, shape in CALIBRATION_SHAPES.items():
-        gain = 0 if len(shape) == 1 or name == "output" else 0.7
-        parameters[name] = random.normal(0, gain / shape[0] ** 0.5, shape).astype(np.float32)
+    random = np.random.default_rng(seed)
+    parameters = draw_perceptron_parameters(CALIBRATION_SHAPES, random)
     optimizer = Optimizer(parameters)
     for step in range(1, step_count + 1):
         rows = random.integers(len(samples.errors), size=_BATCH_SIZE)
@@ -85,23 +84,5 @@ def train_calibration(samples: Samples, step_count: int, seed: int) -> Parameter
     return parameters
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument("output", type=Path)
-    parser.add_argument("--groups", type=int, default=3000, help="each takes 1.4 MB of memory")
-    parser.add_argument("--steps", type=int, default=2000)
-    parser.add_argument("--workers", type=int, default=4)
-    parser.add_argument("--seed", type=int, default=100)
-    arguments = parser.parse_args()
-    threadpool_limits(1)
-    with multiprocessing.get_context("spawn").Pool(arguments.workers) as pool:
-        seeds = [(arguments.seed, index) for index in range(arguments.groups)]
-        groups = pool.map(generate_samples, seeds, chunksize=10)
-    samples = Samples._make(map(np.concatenate, zip(*groups, strict=True)))
-    save_parameters(train_calibration(samples, arguments.steps, arguments.seed), arguments.output)
-
-
 if __name__ == "__main__":
-    main()
+    run_training_command(__doc__, generate_samples, train_calibration, step_count=2000, seed=100)

@@ -16,7 +16,7 @@ from meshfl.learning.arrays import Floats, sum_steps
 
 # Features describe all spans. The two shortest are too noisy for an estimate.
 _SPAN_COUNT, LONG_SPAN_COUNT = 6, 4
-_LONG_SPANS, _DAY_SPAN = slice(-LONG_SPAN_COUNT, None), -2
+_LONG_SPANS, _RECENT_SPAN, _DAY_SPAN = slice(-LONG_SPAN_COUNT, None), -3, -2
 ESTIMATE_COUNT = 2 + 4 * LONG_SPAN_COUNT
 LEVEL_FEATURE_COUNT = 8 * _SPAN_COUNT + 9
 _MAX_RATIO = 50
@@ -24,6 +24,8 @@ _MAX_RATIO = 50
 _MIN_SIZE = np.float32(0.01)
 # A day's offset of over this multiple of the usual one is an event rather than a drift.
 _MAX_DRIFT_SPREADS = 4
+# One of under this multiple can be noise.
+_MAX_NOISE_SPREADS = 2
 # The network follows a more persistent offset further by itself.
 _MAX_DRIFT_SHARE = 0.5
 # The days of readings at which the maturity is 0 and 1.
@@ -117,7 +119,7 @@ def measure_levels(history: History, regressions: Regressions, leads: Indexes) -
         np.stack([means[:, _LONG_SPANS], fill_missing(medians)], 1),
         fill_missing(np.concatenate(features, 1)),
         spread.deviations[:, 0],
-        _estimate_drifts(offsets[:, _DAY_SPAN, None], spread)[:, 0],
+        _estimate_drifts(offsets[:, _DAY_SPAN, None], offsets[:, _RECENT_SPAN, None], spread)[:, 0],
         np.interp(spread.day_counts[:, 0], _MATURITY_DAYS, (0, 1)).astype(np.float32),
     )
 
@@ -164,9 +166,15 @@ def _measure_spread(
     )
 
 
-def _estimate_drifts(offsets: Floats, spread: _Spread) -> Floats:
+def _estimate_drifts(offsets: Floats, recent_offsets: Floats, spread: _Spread) -> Floats:
+    """`offsets` are the newest day's. `recent_offsets`, of its last hours, show their end."""
     correlations = (1 - (spread.day_changes / spread.day_offsets) ** 2 / 2).clip(0, 1)
     excess = offsets / (_MAX_DRIFT_SPREADS * spread.day_offsets)
     # The square suppresses the correlations that a few weeks of independent days show by chance.
     shares = np.minimum(correlations**2, _MAX_DRIFT_SHARE)
-    return np.asarray(shares * offsets / (1 + excess**4))
+    drifts = shares * np.abs(offsets) / (1 + excess**4)
+    # The first day of a cold spell follows days without a correlation, but exceeds their noise.
+    noise = _MAX_NOISE_SPREADS * spread.day_offsets
+    sizes = np.minimum(np.abs(offsets), 2 * np.sign(offsets) * recent_offsets)
+    drifts = np.maximum(drifts, _MAX_DRIFT_SHARE * (sizes - noise).clip(0, noise))
+    return np.asarray(np.sign(offsets) * drifts)
