@@ -44,3 +44,11 @@ def test_a_recovered_cluster_ends_only_if_it_can_return_or_was_resumed(
 
     assert list_kept_clusters([]) == expected
     assert list_kept_clusters([0]) == [1]
+
+
+def test_a_cluster_without_a_version_ends_beside_frozen_ones_without_a_survey(monkeypatch):
+    monkeypatch.setattr(planner, "keep_clusters", lambda _, indexes: indexes)
+    entries = tuple(ClusterEntry(Version(f"g-{n}"), n, answered_count=n) for n in (2, 5))
+    record = ProposeRecord(frozenset(), b"partition", entries, Policy(freeze_exceptions=("g-5",)))
+    options = {"is_surveyed": False, "needs_version": True}
+    assert planner._remove_small_clusters(record, (), BitMap(), **options) == [1]

@@ -209,6 +209,8 @@ def _remove_small_clusters(
             may_end = entry.head.cluster_id in resumed_ids and not frozen[index]
         else:
             may_end = needs_version if frozen[index] or policy.is_frozen else is_surveyed
+            # A survey omits the frozen clusters, and so may find no signature at all.
+            may_end |= needs_version and not (entry.head.round or can_split)
         if not (may_end and is_too_small(entry)):
             kept.append(index)
     return keep_clusters(record.partition, kept) if 0 < len(kept) < len(entries) else None
