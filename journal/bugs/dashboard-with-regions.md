@@ -13,8 +13,9 @@ Found by an independent test in Chromium, with 600 devices on 6 nodes in two reg
 | "Lag unknown" in healthy regions, and no notice of revoked keys, if one region was down | One flag, and the joined health | Both are by region |
 | "unknown" for a region without a quorum | Its status had no such field | `RegionStatus.quorum_problem` and `NodeStatus.region`, also in `meshfl status` |
 | 217 members for a cluster of 101, and ended clusters | The legend showed groups, which are named after clusters | The legend says "group", and the table names each cluster's |
+| The first region as unreachable, also in `meshfl status`, if one of two gateways was dead | A silent URL counts under the first region, which was then not searched | Each region without a responding node is searched |
 | A time axis without a zone | | The labels name it |
 
-**Tests.** `tests/operations/test_dashboard_regions.py`, `tests/regions/test_region_poller.py` and `tests/operations/test_live_forecasts.py`.
+**Tests.** `tests/operations/test_dashboard_regions.py`, `tests/regions/test_region_poller.py`, `test_regional_health.py` beside it, and `tests/operations/test_live_forecasts.py`.
 
 **Cost.** Through a gateway, the map no longer colors the devices of the one border node that answered.

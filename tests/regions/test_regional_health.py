@@ -1,7 +1,9 @@
 """What one gateway reports about other regions."""
 
+import socket
 from contextlib import closing
 
+from meshfl.admin.discovery import connect_fleet
 from tests.regions.support import TownFleet
 from tests.support.running_fleet import get_metric
 from tests.support.waiting import wait_until
@@ -48,3 +50,16 @@ def test_a_former_border_peer_is_not_named_for_a_revoked_index_of_this_region(tm
         assert not wait_until(
             lambda: fleet.get_client(border_node).get_fleet().health
         ).revoked_peers
+
+
+def test_a_dead_gateway_hides_no_region_that_another_reaches(tmp_path):
+    with (
+        closing(TownFleet(tmp_path, [3, 3], 2, [((0, 0), (1, 0))])) as fleet,
+        socket.socket() as dead,
+    ):
+        dead.bind(("127.0.0.1", 0))
+        fleet.start_all()
+        [gateway] = fleet.list_nodes("b")
+        urls = [f"http://127.0.0.1:{dead.getsockname()[1]}", fleet.get_entry(gateway).api_url]
+        client = connect_fleet(fleet.state, urls=urls)
+        wait_until(lambda: [region.roster_size for region in client.get_status().regions] == [3, 3])
