@@ -77,8 +77,9 @@ def check_forecasts(fleet, node):
     device_ids = fleet.expected["devices"][f"node-{node}"]
     assert [device.device_id for device in client.list_devices()] == device_ids
     for device_id in device_ids:
+        # A device can serve a version before its signature has selected that cluster.
+        wait_until(lambda name=device_id: client.get_forecast(name).source == "cluster")
         forecast = client.get_forecast(device_id)
-        assert forecast.source == "cluster"
         if readings := fleet.expected["readings"].get(device_id):
             assert forecast.origin.timestamp() == readings[-1][0] // 900 * 900
 
