@@ -46,6 +46,13 @@ With all changes, the day-ahead mean of the households is 1.7% too low instead o
 
 `python -m benchmarks.forecasting` now has ending outages, ending transfers and overcast days, but has not been run with them on real meters.
 
+A forecast takes more time. These are the medians and ranges of three alternating runs on a shared host, in ms, on generated loads. The ranges overlap; within a pair of runs, the ratio is 1.0 to 1.5.
+
+| Leads | Batched, before | After | Alone, before | After |
+|---|---|---|---|---|
+| 4 | 1.05 (1.02 to 1.55) | 1.32 (1.16 to 1.82) | 8.9 (8.1 to 12.4) | 11.0 (9.9 to 15.4) |
+| 96 | 5.5 (5.3 to 9.5) | 8.1 (6.1 to 9.2) | 13.9 (13.6 to 22.5) | 20.3 (17.3 to 23.7) |
+
 ## What each change gained
 
 False alarms after an overcast morning, on the tuning episodes and without a cluster. Each row adds to the previous one.

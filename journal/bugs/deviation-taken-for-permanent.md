@@ -11,4 +11,6 @@ probability of 1. A newest reading at 1.5 times the rating, and a load that had 
 
 **Cost.** A permanent step is followed later at long leads, and a forecast takes more time; that entry has the figures.
 
+**Open.** If the rating exceeds 1.8 times the usual peak, a single overloaded reading still has a probability of 0, since the bound of a forecast ignores the highest reading. The second such reading is listed.
+
 **Test.** `tests/learning/test_transients.py`.
