@@ -38,6 +38,18 @@ The 163 are loops that two crossing reversals close. The device that drops its p
 
 With the `Tree` of release 0.5.0 on a random 100%, 50% and 10% of the devices, 78, 49 and 10 of 300 deaths had a return to the dead tree. All ended in one tree.
 
+On simulated radio, 82 of 87 deaths in fleets of 8,000 devices met [the target](../docs/reference/benchmarks.md#simulated-radio). No run had more than 2 roots with over 5% of the fleet. The misses:
+
+| Profile, seed | Next version; bound | Trace |
+|---|---|---|
+| `wisun-150-interference`, 8 | 77 s; 70 s | The winning root needed two censuses, and its tree had 48 hops instead of 32 |
+| `wisun-150-imperfect`, 8 | 113 s; 97 s | Over half of the fleet left the new tree during its validation, and elected another root |
+| `wisun-150-flapping`, 1 and 2 | 268 s; 203 s, and 472 s; 267 s | The tree grew from under 100 to over 110 hops. The census alone took 81 and 94 s, and seed 2 repeated its collect wave |
+| `wisun-150-flapping`, 5 | 1,020 s; 259 s | One census stayed open for 511 s, despite its flushes, and the collect wave for 229 s. Eight validation samples followed. Why they stayed open is not traced |
+
+The slow failover on flapping links is open, as `test_a_failover_on_flapping_links_takes_at_most_two_usual_rounds`. Not built: an orphan with a majority could skip the census, as on stream links.
+On flapping links, subtrees count twice and such orphans also arise beside a running root, whose ballot they would preempt.
+
 ## The healed cut that waited 669 s
 
 On `feeders` with 3,000 devices, the first version after the heal of a cut of 1,200 s came over 10 minutes later. It is no stall. A trace of that case at 26106f47 had these times since the cut (simulated):

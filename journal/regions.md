@@ -89,6 +89,7 @@ device sent in an interval. The runs of 4,000 devices predate the exchange betwe
 Regions have the shortest rounds in all three, but the least loaded busiest device in only one: each region's root still receives a sum per group from each child, and there are more
 roots to be the worst. So the modes stay. In both of them, 2 of the 12,000 devices were 4 rounds behind at one sample.
 That cause was not traced. The same `cluster-parents` run at 68cf6f22 had no such device; `cluster-aggregators` was not repeated.
+Later attempts did not reproduce it. No device lagged in `cluster-parents` at 7f4e6311, or in either mode after [the fix of false stalls](bugs/false-link-stalls.md). With 1,500 devices and 60% restarts an hour, the highest lag was 1 round, in 2 seeds of each mode.
 
 ## Imperfect radio
 
