@@ -18,6 +18,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [A complete member table, and first models without a choice wave](complete-member-table.md)
 - [Counts from the first survey, and a member table that fills at a fixed rate](paced-member-table.md)
 - [Counts through restarts and generations, before the table is complete](counts-without-labels.md)
+- [A choice wave before every first partition](first-choice-wave.md)
 - [Lists of restarted devices follow their requests](routed-marker-lists.md)
 - [Locked clusters and learners](locked-clusters.md)
 - [IFCA, DFCA and unclustered gossip learning](clustered-baselines.md)
@@ -29,6 +30,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [A residual layer on analogs from the device's own history](residual-layer.md)
 - [An attention over the residual layer's candidates](attention.md)
 - [A learned network instead of screening rules](analog-network.md)
+- [Deviations that can end](deviations-that-end.md)
 - [How a cluster trains the analog network](cluster-training.md)
 - [A second network, and a filter of extreme readings](second-network.md)
 - [A calibrated mean, and a drift term](calibrated-mean.md)
@@ -59,6 +61,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Sequential or pipelined waves](pipelined-waves.md)
 - [One fleet-wide convergecast per round](one-convergecast.md)
 - [Recorded holders and replicas](recorded-holders.md)
+- [Acknowledged saves](acknowledged-saves.md)
 - [Restoring saved versions](restoration.md)
 - [Comparing witnesses in every round](witness-digests.md)
 
@@ -86,6 +89,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Trees and aggregators per cluster](cluster-trees.md)
 - [A tree for costly links and silent failures](sparse-tree.md)
 - [A dead root's tree wins elections](rootless-tree.md)
+- [Why an election converges](election.md)
 - [The link layer and an honest radio](link-layer.md)
 - [Fewer rules in the mesh layer](mesh-rules.md)
 - [The tree on imperfect radio](imperfect-radio.md)
@@ -128,6 +132,8 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Signed changes from several copies of the state directory](signed-change-chain.md)
 - [Enrollments outside the chain, and revocations as sets](enrollment-bodies.md)
 - [Delivering renewed certificates](certificate-delivery.md)
+- [What a command may report, and when it has happened](command-evidence.md)
+- [Polls of other regions](polls-of-other-regions.md)
 - [Rotating the certificate authority](authority-rotation.md)
 - [Trying a change of settings before it applies](settings-trial.md)
 - [Recovery after a lost quorum](recovery.md)

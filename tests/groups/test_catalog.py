@@ -123,6 +123,20 @@ def test_a_cluster_that_has_grown_since_its_survey_names_its_group():
     assert list_group_ids(head.partition, gossip.plan_catalog(head, head.partition)) == ("west-c1",)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_the_larger_of_two_similar_clusters_names_their_group():
+    east, west = (
+        build_epoch(
+            1, (), build_partition(prefix, 0), (ClusterEntry(Version(f"{prefix}1"), count),)
+        )
+        for prefix, count in (("east-c", 16), ("west-c", 30))
+    )
+    gossip = CatalogGossip()
+    offered = decode_catalog(CatalogGossip().plan_catalog(east, east.partition))
+    gossip.receive_offer("east", CatalogOffer(offered, False), west)
+    assert list_group_ids(west.partition, gossip.plan_catalog(west, west.partition)) == ("west-c1",)
+
+
 def test_only_the_devices_of_an_adopted_kind_choose_its_cluster():
     partition, pool = build_partition("c", 0, 1), compute_signature_pool()
     rule = build_adoption_rule(partition, compute_mean(2) + compute_mean(3))
