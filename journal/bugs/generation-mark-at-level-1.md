@@ -9,6 +9,6 @@ A new proposer would also have taken an old node's unmarked vote for one without
 
 **Fix.** Both the mark and the replacement need level 2. At level 1 the record is recovered, as in 0.5.0, and [a quorum's stored statement](undecided-generation-resets-training.md) keeps it from becoming stale.
 
-**Test.** `test_at_level_1_no_vote_marks_a_generation_and_none_is_replaced`.
+**Test.** `test_at_level_1_no_vote_marks_a_generation`.
 
 **Cost.** None.
