@@ -4,7 +4,7 @@
 
 **Cause.** Steps are aligned to UTC, and a reading counts for the step of its start. Midnight in Berlin is 22:00 or 23:00 of the previous UTC day.
 
-**Fix.** `import` refuses days that lie mostly in the next step, and names `--clock-zone UTC`, with which each date is its own step.
+**Fix.** `import` refuses days that start at a local midnight east of UTC, and names `--clock-zone UTC`, with which each date is its own step.
 
 **Rejected.** Moving the imported rows. Readings that are posted later with local midnights would then overwrite the previous day. A node cannot move
 those, since one post does not show its interval.

@@ -4,7 +4,8 @@
 
 **Cause.** Only conflicting duplicates revealed a missed column of meters, and these rows had distinct times.
 
-**Fix.** A table without a column of meters is refused if each cell of an unused column recurs regularly, with other rows between.
+**Fix.** A table without a column of meters is refused if most of its rows recur regularly by the cell of an unused column, with other rows between. A first
+version required that of every cell, so one new meter disabled it.
 
 **Left.** Blocks of different meters that cover successive periods look like one meter with a changing remark.
 

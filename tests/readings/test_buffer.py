@@ -13,7 +13,7 @@ from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer, load_buffer
 from meshfl.readings.files import write_fleet_file
 from meshfl.readings.log import ReadingLog
 from meshfl.readings.posted import build_entries
-from meshfl.readings.sources import FileSource
+from meshfl.readings.sources import FileSource, TolerantFileSource
 from meshfl.synthetic.generator import generate_fleet
 from tests.readings.files import (
     DAY,
@@ -242,6 +242,11 @@ def test_a_device_file_replaces_its_rows_of_the_fleet_file(fleet_path):
     (fleet_path / "readings/b.csv").unlink()
     buffer.replace_histories(buffer.read_changed_files())
     assert [get_window(buffer, device)[1][-1] for device in range(3)] == [383, 7, 7]
+    (fleet_path / "readings/b.csv").touch()
+    (fleet_path / "readings/c.csv").write_text("Zeit,Leistung\n")
+    source = TolerantFileSource(fleet_path)
+    assert [series.values[-1] for series in source.load_series("abc", 900)] == [383, 7, 7]
+    assert "c" in source.errors
 
 
 def test_a_long_gap_after_sparse_readings_restores_a_released_history(fleet_path):

@@ -119,8 +119,10 @@ def test_a_lone_short_row_counts_only_if_its_last_number_is_whole(tmp_path):
 
 
 def test_a_last_line_without_a_line_break_is_compared_with_the_whole_file(tmp_path):
-    loads = [3.25] * 90 + [4, 2.5, 5]
+    loads = [3.25] * 90 + [4, 2.5] * 9 + [5]
     assert import_loads(tmp_path, build_hours("kW", loads).rstrip()) == loads
+    with pytest.raises(InputError, match=r"line 93: .*may be cut; append a line break"):
+        import_loads(tmp_path, build_hours("kW", [3.25] * 90 + [0, 4]).rstrip())
 
 
 def test_rows_that_end_with_the_title_survive_a_damaged_line(tmp_path):
@@ -144,8 +146,9 @@ def test_meters_in_an_unknown_column_are_not_merged(tmp_path, names):
         for index, name in enumerate(names)
     ]
     text = "Transformer,Time,kW\n" + "".join(lines)
-    with pytest.raises(InputError, match="--device-column Transformer"):
-        import_csv(tmp_path, text, UTC)
+    for new_meter_row in ("", "Other,2024-02-20 08:00:40,5\n"):
+        with pytest.raises(InputError, match="--device-column Transformer"):
+            import_csv(tmp_path, text + new_meter_row, UTC)
     rows = import_csv(tmp_path, text, f"{UTC} --device-column Transformer")
     assert {name: load for name, _, load in rows} == dict(zip(names, range(3), strict=True))
 
@@ -172,3 +175,13 @@ def test_energy_is_divided_by_the_length_that_its_row_states(tmp_path, header, t
     ]
     rows = import_csv(tmp_path, f"{header},kWh\n{''.join(lines)}", ZURICH)
     assert rows == [("export", first, 1 + index % 3) for index, first in enumerate(bounds[:-1])]
+
+
+def test_the_end_of_a_report_is_no_end_of_an_interval(tmp_path):
+    text = build_hours("kWh,End date", [f"{load},2024-02-29 23:59" for load in (3, 1, 2, 1)])
+    assert import_loads(tmp_path, text) == [3, 1, 2, 1]
+
+
+def test_daily_readings_in_the_afternoon_are_not_refused(tmp_path):
+    text = "Time,kW\n" + "".join(f"2024-02-{day} 14:00,{day % 3}\n" for day in range(20, 25))
+    assert import_loads(tmp_path, text) == [2, 0, 1, 2, 0]

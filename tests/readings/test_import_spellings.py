@@ -97,8 +97,11 @@ def test_an_import_equals_the_readings_and_asks_only_for_what_is_ambiguous(tmp_p
             break
         except InputError as error:
             # Only a random order can leave every short row between two full ones.
-            if export.order == "random" and "may be cut" in str(error):
+            if export.order == "random" and "the missing delimiters" in str(error):
                 return
+            if "append a line break" in str(error) and not text.endswith("\n"):
+                text += "\n"
+                continue
             named = [f for f in export.flags if f.split()[0] in str(error) and f not in flags]
             assert named, error
             flags += named

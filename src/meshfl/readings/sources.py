@@ -44,7 +44,7 @@ class ReadingSource(Protocol):
 
 
 class FileSource:
-    """A device's history is its file under readings/, or else its rows of readings.parquet."""
+    """A device's own file, if it has readings, replaces its rows of readings.parquet."""
 
     # A file that raises one of these does not count for the time range.
     _ignored_errors: tuple[type[Exception], ...] = ()
@@ -86,7 +86,10 @@ class FileSource:
 
     def read_file_versions(self, device_ids: Sequence[str]) -> list[FileVersion]:
         paths = self.find_paths(device_ids)
-        versions = {files: _read_file_version(files) for files in set(paths)}
+        shared_paths = self._list_fleet_file()
+        versions = {
+            files: _read_file_version(dict.fromkeys(files + shared_paths)) for files in set(paths)
+        }
         return [versions[files] for files in paths]
 
     def infer_step_and_zone(self) -> tuple[int, str]:
@@ -104,19 +107,18 @@ class FileSource:
         return find_time_range(paths, self._ignored_errors)
 
     def load_series(self, device_ids: Sequence[str], step_seconds: int) -> list[Series]:
-        groups: dict[tuple[Path, ...], list[str]] = {}
-        for device_id, paths in zip(device_ids, self.find_paths(device_ids), strict=True):
-            groups.setdefault(paths, []).append(device_id)
-        series = dict.fromkeys(groups.pop((), ()), EMPTY_SERIES)
-        for device_id in series:
-            self._set_cadence(device_id, None)
-            self.outliers.pop(device_id, None)
-        for paths, group in groups.items():
-            # Only readings.parquet holds several devices.
-            for names in [group] if paths == (self._fleet_file,) else ([name] for name in group):
-                histories = self._read_series(paths, names, step_seconds)
-                series.update(zip(names, histories, strict=True))
-        return [series[device_id] for device_id in device_ids]
+        shared_paths = self._list_fleet_file()
+        series = [EMPTY_SERIES] * len(device_ids)
+        if shared_paths:
+            series = self._read_series(shared_paths, device_ids, step_seconds)
+        for index, paths in enumerate(self.find_paths(device_ids)):
+            if not paths:
+                self._set_cadence(device_ids[index], None)
+                self.outliers.pop(device_ids[index], None)
+            elif paths != shared_paths:
+                [own] = self._read_series(paths, [device_ids[index]], step_seconds)
+                series[index] = own if len(own.values) or not shared_paths else series[index]
+        return series
 
     def _read_series(
         self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int

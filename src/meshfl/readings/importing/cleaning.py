@@ -189,7 +189,8 @@ class Cleaner:
         stated = self._readings.take_stated_lengths(key, series.seconds)
         if stated is None or self._options.interval_minutes:
             return measured
-        lengths = apply_stated_lengths(measured, stated, self._locator.find_clock_changes(series))
+        spans_clock_change = self._locator.find_clock_changes(series)
+        lengths = apply_stated_lengths(series.seconds, measured, stated, spans_clock_change)
         count = int((lengths != measured).sum())
         self._readings.counts["values converted with the length that their rows state"] += count
         return lengths

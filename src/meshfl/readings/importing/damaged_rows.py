@@ -12,11 +12,10 @@ refuses it with its line. So it does with a short row that may be either cut or 
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import replace
 from functools import cache, cached_property
-from itertools import chain, pairwise
-from operator import gt, le
+from itertools import chain, islice, pairwise
 from pathlib import Path
 
 import pyarrow as pa
@@ -37,6 +36,9 @@ _SAMPLE_LINES = 50
 _SAMPLE_BYTES = 1 << 16
 # Fewer rows than this can have equally many decimals by chance.
 _MIN_FORMAT_ROWS = 8
+_MAX_FORMAT_ROWS = 10_000
+# A writer that drops trailing zeros gives a tenth of its numbers one decimal less.
+_MAX_RARE_SHARE = 0.02
 # A row with more cells holds a day or several meters, so it loses only its last cell.
 _MAX_ROLE_COLUMNS = 12
 _DIGITS_TO_ZERO = str.maketrans("123456789", "0" * 9)
@@ -125,7 +127,7 @@ class _RowFormat:
         rows = [cells for cells in rows if len(cells) == self._length]
         self._first_cells = {cells[0] for cells in rows}
         self._ends_with_number = 2 * sum(is_number(cells[-1]) for cells in rows) > len(rows)
-        self._compare_decimals = cache(self._scan_decimals)
+        self._list_decimals = cache(self._scan_decimals)
         cells = rows[len(rows) // 2] if rows else []
         self.time_index = index = _find_time_index(table.names, cells, timestamp_column)
         if index is not None:
@@ -212,29 +214,32 @@ class _RowFormat:
             return False
         if is_short and not is_terminated:
             return True
-        count = _count_decimals(cell)
-        if not is_number(cell) or self._compare_decimals(len(others), gt, count, _MIN_FORMAT_ROWS):
+        count, decimals = _count_decimals(cell), self._list_decimals(len(others))
+        similar_count = sum(other <= count for other in decimals)
+        if not is_number(cell) or (len(decimals) >= _MIN_FORMAT_ROWS and not similar_count):
             return True
-        if is_short and not (count and self._compare_decimals(len(others), le, count, 1)):
-            raise self._table.build_row_error(
-                line,
-                f"has {len(others) + 1} of {self._length} cells, so its last number may be cut; "
-                "append the missing delimiters if it is whole, or else delete the line",
-            )
-        return False
+        if is_short and not 0 < count >= max(decimals, default=count + 1):
+            problem = f"has {len(others) + 1} of {self._length} cells"
+            remedy = "the missing delimiters"
+        elif not is_short and similar_count < _MAX_RARE_SHARE * len(decimals) and similar_count:
+            problem, remedy = "has no line break and unusually few decimals", "a line break"
+        else:
+            return False
+        raise self._table.build_row_error(
+            line,
+            f"{problem}, so its last number may be cut; append {remedy} if it is whole, or else "
+            "delete the line",
+        )
 
-    def _scan_decimals(
-        self, index: int, compare: Callable[[int, int], bool], count: int, min_row_count: int
-    ) -> bool:
-        """Return whether `compare` holds between `count` and column `index` of every full row."""
-        row_count = 0
-        for block in read_line_blocks(self._table, self._table.data_offset):
-            for cells in self._split_rows(block.content):
-                if len(cells) >= max(self._length, index + 1) and is_number(cells[index]):
-                    if not compare(_count_decimals(cells[index]), count):
-                        return False
-                    row_count += 1
-        return row_count >= min_row_count
+    def _scan_decimals(self, index: int) -> list[int]:
+        """Return the numbers of decimals in column `index` of the first full rows."""
+        blocks = read_line_blocks(self._table, self._table.data_offset)
+        rows = chain.from_iterable(self._split_rows(block.content) for block in blocks)
+        return [
+            _count_decimals(cells[index])
+            for cells in islice(rows, _MAX_FORMAT_ROWS)
+            if len(cells) >= max(self._length, index + 1) and is_number(cells[index])
+        ]
 
     @cached_property
     def _omits_last_cells(self) -> bool:

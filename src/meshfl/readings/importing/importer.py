@@ -18,7 +18,7 @@ from meshfl.readings.importing.containers import unpack_exports
 from meshfl.readings.importing.headers import has_header
 from meshfl.readings.importing.nem12 import Nem12Reader, find_nem12_delimiter
 from meshfl.readings.importing.options import ImportOptions
-from meshfl.readings.importing.quality import ImportSummary, summarize_import
+from meshfl.readings.importing.quality import ImportSummary, check_daily_steps, summarize_import
 from meshfl.readings.importing.records import RawReadings
 from meshfl.readings.importing.remarks import RemarkChecker
 from meshfl.readings.importing.table_reader import TableReader
@@ -78,6 +78,7 @@ def import_fleet(
         time_zone = options.time_zone or _choose_zone(readings, options.clock_zone)
         _write_mesh(directory, list(meters), options, readings)
         summary = summarize_import(meters, readings, time_zone)
+        check_daily_steps(summary, options.clock_zone)
         rows = ((device_id, *meter) for device_id, meter in meters.items())
         write_fleet_file(directory / "readings.parquet", rows, time_zone, "float64")
         write_metadata(directory, summary.step_seconds, time_zone)

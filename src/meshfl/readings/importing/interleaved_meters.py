@@ -39,11 +39,12 @@ def list_meter_candidates(layout: Layout) -> list[int]:
 def check_interleaved_meters(
     header: str, column: pa.Array, seconds: NDArray[np.int64], refusals: Refusals
 ) -> None:
-    """Add a problem if the rows of each cell are regular, and other rows lie between them."""
+    """Add a problem if most rows recur regularly by their cell, with other rows between."""
     cells, codes = encode_text(column)
     times = np.unique(seconds)
     series = [np.unique(seconds[rows]) for _, rows in group_indexes(codes)]
-    if len(series) > 1 and all(_is_interleaved(own, times) for own in series):
+    row_counts = [len(own) for own in series if _is_interleaved(own, times)]
+    if len(row_counts) > 1 and 2 * sum(row_counts) > len(times):
         name = shlex.quote(header)
         refusals.add_problem(
             f"column {header!r} alternates between {', '.join(map(repr, cells[:4]))}, like meters",

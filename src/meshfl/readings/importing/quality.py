@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from dataclasses import dataclass
+from datetime import datetime, time
 from statistics import median_low
 
 import numpy as np
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 from meshfl.errors import InputError
 from meshfl.readings.importing.records import Meter, RawReadings
 from meshfl.readings.series import DAY_SECONDS, STEP_CHOICES_SECONDS, choose_step, measure_interval
-from meshfl.readings.time_zones import format_timestamp
+from meshfl.readings.time_zones import format_timestamp, load_zone
 
 SPIKE_RATIO = 50
 
@@ -86,16 +87,22 @@ def _align_step(step_seconds: int, series: list[NDArray[np.int64]]) -> int:
     """
     # Timestamps may be under a minute late.
     phases = [int(np.median(times % step_seconds)) // 60 * 60 for times in series]
-    phase = median_low(phases)
-    if step_seconds == DAY_SECONDS and 2 * phase > step_seconds:
-        raise InputError(
-            "steps of a day are aligned to UTC, and these days start "
-            f"{(step_seconds - phase) / 3600:g} hours before one, so each would count for the "
-            "previous step; pass --clock-zone UTC for timestamps without an offset, and date "
-            "later readings likewise"
-        )
-    aligned = math.gcd(step_seconds, phase)
+    aligned = math.gcd(step_seconds, median_low(phases))
     return aligned if step_seconds <= 3600 and aligned in STEP_CHOICES_SECONDS else step_seconds
+
+
+def check_daily_steps(summary: ImportSummary, clock_zone: str | None) -> None:
+    """Refuse days that start at a local midnight east of UTC."""
+    start = datetime.fromtimestamp(summary.first_timestamp, load_zone(summary.time_zone))
+    is_early = 2 * (summary.first_timestamp % DAY_SECONDS) > DAY_SECONDS
+    if summary.step_seconds == DAY_SECONDS and is_early and start.time() == time():
+        remedy = "pass --clock-zone UTC"
+        if clock_zone == "UTC":
+            remedy = "remove the offsets from the timestamps"
+        raise InputError(
+            f"steps of a day are aligned to UTC, so each day of {summary.time_zone} would count "
+            f"for the previous step; {remedy}, and date later readings at 00:00 UTC too"
+        )
 
 
 def _list_findings(meter: Meter, interval: int, step_seconds: int) -> list[str]:

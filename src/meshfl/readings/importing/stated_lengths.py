@@ -66,8 +66,18 @@ def parse_lengths(
 
 
 def apply_stated_lengths(
-    measured: NDArray[np.int64], stated: NDArray[np.int64], spans_clock_change: NDArray[np.bool_]
+    seconds: NDArray[np.int64],
+    measured: NDArray[np.int64],
+    stated: NDArray[np.int64],
+    spans_clock_change: NDArray[np.bool_],
 ) -> NDArray[np.int64]:
-    """Return `measured`, except where a row clearly states another length."""
+    """Return `measured`, except where a row clearly states another length.
+
+    Ends that overlap a later row are those of a report or of another clock, so none of them counts.
+    """
+    stated, starts = np.where(spans_clock_change, 0, stated), np.unique(seconds)
+    next_starts = np.append(starts, np.iinfo(np.int64).max)[starts.searchsorted(seconds, "right")]
+    if (seconds + stated - _MAX_ROUNDING_SECONDS > next_starts).any():
+        return measured
     is_different = (stated > 0) & (np.abs(stated - measured) > _MAX_ROUNDING_SECONDS)
-    return np.where(is_different & ~spans_clock_change, stated, measured)
+    return np.where(is_different, stated, measured)
