@@ -129,3 +129,38 @@ def test_a_change_of_unit_during_a_calm_is_noticed():
     values[2] *= np.interp(np.abs(HOURS - ORIGIN), [2, 24], [0.1, 1])
     values[2, IS_FUTURE] *= 3.6
     assert remove_former_units(values)
+
+
+def build_single_variable(variable, row):
+    values = np.full((3, len(HOURS)), np.nan)
+    values[variable] = row
+    return values
+
+
+@pytest.mark.parametrize(
+    ("is_converted", "hour_count"), [(IS_FUTURE, 1), (IS_FUTURE, 10), (~IS_FUTURE, 10)]
+)
+def test_a_short_issue_in_another_unit_is_ignored(is_converted, hour_count):
+    row = build_weather()[0]
+    values = build_single_variable(0, np.where(is_converted, 1.8 * row + 32, row))
+    values[:, ORIGIN + 1 + hour_count :] = np.nan
+    assert correct_forecast(values, 100 - 5 * row)[1] == outcomes.UNIT_CHANGE
+
+
+GALE_MARK = pytest.mark.xfail(strict=True, reason="a sudden, lasting gale resembles km/h")
+
+
+@pytest.mark.parametrize(
+    ("earlier_m_s", "later_m_s"),
+    [(3, 10), (4, 15), (8, 1), (12, 2), pytest.param(5, 18, marks=GALE_MARK)],
+)
+def test_a_front_within_one_hour_is_no_change_of_unit(earlier_m_s, later_m_s):
+    values = build_single_variable(2, np.where(IS_FUTURE, later_m_s, earlier_m_s))
+    assert not remove_former_units(values)
+
+
+@pytest.mark.xfail(strict=True, reason="a light wind in km/h resembles a front")
+def test_a_light_wind_whose_unit_has_changed_is_ignored():
+    row = build_weather()[2] / 2
+    values = build_single_variable(2, np.where(IS_FUTURE, 3.6 * row, row))
+    assert correct_forecast(values, 100 - 5 * row.clip(3))[1] == outcomes.UNIT_CHANGE

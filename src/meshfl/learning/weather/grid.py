@@ -23,6 +23,8 @@ Mask = NDArray[np.bool_]
 HISTORY_DAYS = 28
 # A variable, and a device, needs this many days of values.
 MIN_HISTORY_DAYS = 7
+# A forecast this much warmer than the history, on average, is in Fahrenheit: -15 C is 5 F.
+MAX_WARMING_KELVIN = 20
 # The weight of a day in a mean, relative to that of the next day.
 PROFILE_DECAY = 0.9
 # The weight of a day of the other type.
@@ -95,8 +97,13 @@ class Grid:
         values = weather.read_hours(self.origin_step * self.step_seconds, hours)
         has_unit_change = remove_former_units(values)
         _interpolate_gaps(values)
-        past, future = np.split(values == values, [int(edges[self.past_count]) - hours.start], 1)
+        past_hour_count = int(edges[self.past_count]) - hours.start
+        past, future = np.split(values == values, [past_hour_count], 1)
         is_used = (past.sum(axis=1) >= MIN_HISTORY_DAYS * 24) & future.any(axis=1)
+        if is_used[0]:
+            past_mean, future_mean = map(np.nanmean, np.split(values[0], [past_hour_count]))
+            if future_mean - past_mean >= MAX_WARMING_KELVIN:
+                is_used[0], has_unit_change = False, True
         if not is_used.any():
             return UNIT_CHANGE if has_unit_change else SHORT_HISTORY
         hourly = values[_DRIVER_VARIABLES].clip(_DRIVER_LOWS, _DRIVER_HIGHS) / _DRIVER_SCALES
