@@ -1,15 +1,19 @@
 """A change of settings that the fleet cannot run is refused before it ends any chain."""
 
+import fcntl
 import sys
 from concurrent.futures import Future
+from contextlib import suppress
+from importlib import import_module
 
 import numpy as np
 import pytest
 
 from examples.custom_model import TrendModel
 from meshfl.errors import InputError
+from meshfl.host.reconfiguration import Reconfiguration
 from meshfl.learning import trial_process
-from meshfl.learning.registry import BUILT_IN_MODELS
+from meshfl.learning.registry import BUILT_IN_MODELS, load_model
 from meshfl.learning.trial import run_trial
 from meshfl.protocol.policy import SetSettings
 from meshfl.protocol.settings import FleetSettings
@@ -17,6 +21,7 @@ from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_sign
 from tests.rounds.faulty_models import FAILURE_PATH_VARIABLE
 from tests.rounds.support import run_rounds, run_to_round
 from tests.support.simulated_fleet import check_promises, get_newest_epoch, start_simulation
+from tests.support.waiting import wait_until
 
 NEW_MODEL = SetSettings((("model", "custom:Model"),))
 
@@ -197,7 +202,8 @@ def start_child_trial(monkeypatch, directory, statement):
 
 
 def test_a_model_that_prints_passes_in_a_child_process(monkeypatch, tmp_path):
-    assert start_child_trial(monkeypatch, tmp_path, "print('ready', flush=True)").result() is None
+    finish_trial = start_child_trial(monkeypatch, tmp_path, "print('ready', flush=True)").result()
+    assert finish_trial() is None
     assert "child_model" not in sys.modules
 
 
@@ -218,3 +224,60 @@ def test_a_model_that_never_returns_fails_its_trial(monkeypatch, tmp_path):
     monkeypatch.setattr(trial_process, "MIN_TIMEOUT_SECONDS", 2)
     with pytest.raises(InputError, match="did not finish a trial round in 2 s"):
         start_child_trial(monkeypatch, tmp_path, "while True: pass").result()
+
+
+def test_a_trial_ends_with_its_process_and_kills_the_workers(monkeypatch, tmp_path):
+    path = tmp_path / "worker.lock"
+    statement = (
+        f"import fcntl, time\nfile = open({str(path)!r}, 'w')\nfcntl.flock(file, fcntl.LOCK_EX)\n"
+        "if not os.fork():\n    time.sleep(300)\n    os._exit(0)"
+    )
+    assert start_child_trial(monkeypatch, tmp_path, statement).exception() is None
+
+    def acquire_lock():
+        with path.open() as file, suppress(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+
+    wait_until(acquire_lock)
+
+
+def test_a_long_error_does_not_block_the_child_process(monkeypatch, tmp_path):
+    with pytest.raises(InputError, match="raised ValueError"):
+        start_child_trial(monkeypatch, tmp_path, "raise ValueError('x' * 200_000)").result()
+
+
+@pytest.fixture
+def model_directory(monkeypatch, tmp_path):
+    """Return a directory of sys.path that does not exist yet."""
+    monkeypatch.syspath_prepend(tmp_path / "models")
+    yield tmp_path / "models"
+    sys.modules.pop("site_models", None)
+
+
+SITE_SETTINGS = FleetSettings(fleet_id="fleet", model="site_models:Model")
+SITE_SOURCE = "from examples.custom_model import TrendModel\nclass Model(TrendModel):\n    pass\n"
+
+
+def wait_for_trial_error():
+    reconfiguration = Reconfiguration(SITE_SETTINGS, None, None, trial_process.start_trial)
+    wait_until(lambda: reconfiguration.try_settings((), b"") is not None)
+    return reconfiguration.try_settings((), b"")
+
+
+def test_a_node_loads_a_model_from_a_directory_created_after_its_start(model_directory):
+    with pytest.raises(InputError, match="cannot be imported"):
+        load_model(SITE_SETTINGS)
+    model_directory.mkdir()
+    (model_directory / "site_models.py").write_text(SITE_SOURCE)
+    assert wait_for_trial_error() == ""
+    assert isinstance(load_model(SITE_SETTINGS), TrendModel)
+
+
+@pytest.mark.parametrize("former_source", ["", SITE_SOURCE + "    compute_updates = None\n"])
+def test_a_trial_fails_if_the_imported_version_of_its_module_does(model_directory, former_source):
+    model_directory.mkdir()
+    (model_directory / "site_models.py").write_text(former_source)
+    import_module("site_models")
+    (model_directory / "site_models.py").write_text(SITE_SOURCE)
+    assert "restart the nodes" in wait_for_trial_error()

@@ -16,8 +16,10 @@ from meshfl.protocol.workload import MODEL_ERRORS, ModelUnavailableError, Platfo
 
 WorkloadLoader = Callable[[FleetSettings], Workload]
 # Raises an exception, whose message may leave the node, if it cannot run the settings. For a trial
-# that continues elsewhere, it returns a future with that outcome.
-TrialRunner = Callable[[FleetSettings], Future[None] | None]
+# that continues elsewhere, it returns a future with that outcome. A result other than None is the
+# trial's last part, which runs on the caller's thread and raises likewise.
+TrialFuture = Future[Callable[[], None] | None]
+TrialRunner = Callable[[FleetSettings], TrialFuture | None]
 # An import error with its advice fits.
 MAX_TRIAL_ERROR_LENGTH = 400
 # The methods of a workload and of its aggregation whose results depend on the model.
@@ -40,7 +42,7 @@ class Reconfiguration:
         self._run_trial = run_trial
         # The newest trial's arguments, its future, and its error once it has ended.
         self._trial_key: tuple[SettingValues, bytes] | None = None
-        self._trial: Future[None] | None = None
+        self._trial: TrialFuture | None = None
         self._trial_error: str | None = None
         self._settings = settings
         self._policy = DEFAULT_POLICY
@@ -55,8 +57,8 @@ class Reconfiguration:
                     settings = Policy(settings=values).override_settings(self._settings)
                     self._trial = self._run_trial(settings)
             if self._trial_error is None and (self._trial is None or self._trial.done()):
-                if self._trial is not None:
-                    self._trial.result()
+                if self._trial is not None and (finish_trial := self._trial.result()):
+                    finish_trial()
                 self._trial_error = ""
         except Exception as error:
             _logger.error("cannot run the planned settings: %s", error)

@@ -1,7 +1,8 @@
 """Runs the trial of a custom model in a child process, so that no model can stop its node.
 
 For example, a model whose training never ends fails its trial after the timeout, and the node
-forecasts meanwhile.
+forecasts meanwhile. The node repeats a trial that has passed, since it may have imported an
+earlier version of the model's modules.
 """
 
 import math
@@ -9,7 +10,10 @@ import os
 import signal
 import subprocess
 import sys
+from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
+from functools import partial
 from threading import Thread
 
 import msgspec
@@ -22,17 +26,20 @@ from meshfl.protocol.settings import FleetSettings
 # Rounds wait for the trial. Its timeout is one round interval, within these bounds.
 MIN_TIMEOUT_SECONDS = 60.0
 MAX_TIMEOUT_SECONDS = 900.0
+# In UTF-8, this fits the buffer of a pipe, which the node reads only after the child's exit.
+_MAX_MESSAGE_LENGTH = 1000
 
 
-def start_trial(settings: FleetSettings) -> Future[None] | None:
-    """Return the future of `run_trial`, or run it at once for a built-in model.
+def start_trial(settings: FleetSettings) -> Future[Callable[[], None] | None] | None:
+    """Return the future of the child's trial, or run the trial at once for a built-in model.
 
+    The future's result repeats the trial in this process.
     A sensor then needs the memory for a second interpreter only if it has a custom model.
     """
     if settings.model in BUILT_IN_MODELS:
         run_trial(settings)
         return None
-    future: Future[None] = Future()
+    future: Future[Callable[[], None] | None] = Future()
     timeout_seconds = min(
         max(settings.round_interval_seconds, MIN_TIMEOUT_SECONDS), MAX_TIMEOUT_SECONDS
     )
@@ -43,32 +50,54 @@ def start_trial(settings: FleetSettings) -> Future[None] | None:
         except (InputError, OSError) as error:
             future.set_exception(error)
         else:
-            future.set_result(None)
+            future.set_result(partial(_repeat_trial, settings))
 
     # An executor's thread would delay the node's exit.
     Thread(target=await_child, name="trial", daemon=True).start()
     return future
 
 
-def _run_child(settings: FleetSettings, timeout_seconds: float) -> None:
+def _repeat_trial(settings: FleetSettings) -> None:
     try:
-        child = subprocess.run(
-            [sys.executable, "-P", "-m", __name__, str(math.ceil(timeout_seconds))],
-            input=msgspec.msgpack.encode(settings),
-            stdout=subprocess.PIPE,
-            env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
-            timeout=timeout_seconds,
-        )
-    except subprocess.TimeoutExpired:
+        run_trial(settings)
+    except InputError as error:
         raise InputError(
-            f"model {settings.model!r} did not finish a trial round in {timeout_seconds:g} s"
-        ) from None
-    if child.returncode or not child.stdout:
+            "the model passes its trial only in a new process; if you have changed a module "
+            f"that is in use, restart the nodes: {error}"
+        ) from error
+
+
+def _run_child(settings: FleetSettings, timeout_seconds: float) -> None:
+    with subprocess.Popen(
+        [sys.executable, "-P", "-m", __name__, str(math.ceil(timeout_seconds))],
+        bufsize=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+        start_new_session=True,
+    ) as child:
+        assert child.stdin and child.stdout
+        try:
+            with suppress(BrokenPipeError), child.stdin:
+                child.stdin.write(msgspec.msgpack.encode(settings))
+            child.wait(timeout_seconds)
+        except subprocess.TimeoutExpired:
+            raise InputError(
+                f"model {settings.model!r} did not finish a trial round in {timeout_seconds:g} s"
+            ) from None
+        finally:
+            # The process group includes the model's worker processes.
+            with suppress(ProcessLookupError, PermissionError):
+                os.killpg(child.pid, signal.SIGKILL)
+        # A worker outside that group may keep the pipe open.
+        os.set_blocking(child.stdout.fileno(), False)
+        output = child.stdout.read()
+    if child.returncode or not output:
         raise InputError(
             f"model {settings.model!r} ended its process in a trial round, "
             f"with exit status {child.returncode}"
         )
-    if message := child.stdout.decode().strip():
+    if message := output.decode().strip():
         raise InputError(message)
 
 
@@ -83,7 +112,7 @@ def _serve_trial(timeout_seconds: int) -> None:
         try:
             run_trial(settings)
         except InputError as error:
-            message = str(error)
+            message = str(error)[:_MAX_MESSAGE_LENGTH]
         output.write(f"{message}\n".encode(errors="replace"))
     # A model may have started threads, which a normal exit would wait for.
     os._exit(0)
