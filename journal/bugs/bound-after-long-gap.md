@@ -7,7 +7,7 @@
 **Cause.** The window shortens a long gap, so that a device keeps its history. The forecast and its bound then used those readings whatever followed the gap.
 
 **Fix.** The readings before the gap are omitted if their base load, the 5% quantile, exceeds the bound from the readings after it (`former_loads.py`).
-The forecast is then that of a sensor without the former readings. They count again as soon as the load returns.
+The forecast is then that of a sensor without the former readings. They count again as soon as the load returns. history-discarded-after-gap.md narrows the condition.
 
 **Rejected.** A bound from the last 29 calendar days in every case. A shop of 10 to 100 kW that resumes on a weekend would be forecast at 22 kW on Monday, and its overload would be hidden.
 `test_a_shop_that_resumes_on_a_weekend_keeps_its_working_days`, `test_a_higher_standby_load_after_the_gap_keeps_the_working_hours` and

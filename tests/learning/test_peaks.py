@@ -17,9 +17,8 @@ def compute_forecasts(loads, horizon=96, model=None):
     return workload.compute_forecasts(devices, model and train_model(workload, devices))
 
 
-@pytest.mark.parametrize("correlation", [0, 0.6, 0.9, 0.99])
-@pytest.mark.parametrize("horizon", [4, 96])
-def test_quantiles_and_probabilities_match_a_known_process(correlation, horizon):
+def generate_autoregression(correlation, horizon):
+    """Return the history, the future, and the exact forecast of 1,000 devices."""
     random = np.random.default_rng(1)
     noise = random.normal(size=(1000, 14 * 96 + horizon))
     for step in range(1, noise.shape[1]):
@@ -29,7 +28,14 @@ def test_quantiles_and_probabilities_match_a_known_process(correlation, horizon)
     median = 100 + (history[:, -1:] - 100) * decays[1:]
     width = NORMAL_QUANTILE * np.sqrt(np.cumsum(decays[:-1] ** 2))
     outputs = np.float32([median, median, median - width, median + width])[..., None]
-    peaks = estimate_peaks(LoadDistribution(*outputs), np.float32(history), 900)
+    return np.float32(history), future, LoadDistribution(*outputs)
+
+
+@pytest.mark.parametrize("correlation", [0, 0.6, 0.9, 0.99])
+@pytest.mark.parametrize("horizon", [4, 96])
+def test_quantiles_and_probabilities_match_a_known_process(correlation, horizon):
+    history, future, loads = generate_autoregression(correlation, horizon)
+    peaks = estimate_peaks(loads, history, 900)
     actual = future.max(axis=1)
     assert np.mean(actual <= [peak.median_kw for peak in peaks]) == pytest.approx(0.5, abs=0.08)
     coverage = np.mean(actual <= [peak.upper_kw for peak in peaks])
@@ -38,6 +44,14 @@ def test_quantiles_and_probabilities_match_a_known_process(correlation, horizon)
     rating_kw = np.quantile(actual, 0.7)
     probabilities = [peak.compute_overload_probability(rating_kw) for peak in peaks]
     assert np.mean(probabilities) == pytest.approx(0.3, abs=0.06)
+
+
+@pytest.mark.parametrize("correlation", [0, 0.9, 0.99])
+def test_the_median_peak_of_a_sparse_meter_matches_a_known_process(correlation):
+    history, future, loads = generate_autoregression(correlation, 96)
+    history[:, np.arange(1, history.shape[1] + 1) % 8 > 0] = np.nan
+    medians_kw = [peak.median_kw for peak in estimate_peaks(loads, history, 900)]
+    assert np.mean(future.max(axis=1) <= medians_kw) == pytest.approx(0.5, abs=0.1)
 
 
 @pytest.mark.parametrize("model", [None, "analog", "linear", "mlp"])

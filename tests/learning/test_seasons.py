@@ -81,3 +81,33 @@ def test_a_load_far_below_the_former_one_bounds_its_forecast(step_count, sign):
     forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
     values = *forecast.load_kw, *forecast.lower_kw, *forecast.upper_kw, forecast.peak.upper_kw
     assert np.abs(values).max() <= 1.01 * 1.8 * np.sort(resumed)[-2]
+
+
+@pytest.mark.parametrize("gap_day_count", [25, 45])
+@pytest.mark.parametrize("resumed", [[0, 70], [0.5], [0] * 8, [0.5, 0.5, 0.5, 70]])
+def test_initial_low_readings_after_the_gap_keep_the_daily_overload(resumed, gap_day_count):
+    former = 70 + 30 * np.sin(2 * np.pi * np.arange(28 * 96) / 96)
+    former *= np.random.default_rng(0).normal(1, 0.02, len(former))
+    loads = np.concatenate([former, np.full(gap_day_count * 96, np.nan), resumed])
+    forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
+    assert forecast.peak.compute_overload_probability(85) >= 0.1
+
+
+def compute_export_probability(resumed_count, load_factor=1):
+    """A solar site resumes after 25 days, in the step in which its net load crosses 0."""
+    steps = np.arange(53 * 96 + 3 + resumed_count)
+    loads = 30 - 130 * np.maximum(np.sin(2 * np.pi * steps / 96), 0)
+    loads *= np.random.default_rng(0).normal(1, 0.02, len(loads))
+    loads[28 * 96 : -resumed_count] = np.nan
+    loads[-resumed_count:] *= load_factor
+    forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
+    return forecast.peak.compute_overload_probability(85)
+
+
+@pytest.mark.parametrize("resumed_count", [1, 2])
+def test_a_solar_site_that_resumes_near_zero_keeps_its_export(resumed_count):
+    assert compute_export_probability(resumed_count) > 0.5
+
+
+def test_a_solar_site_that_resumes_with_a_low_reading_keeps_its_export():
+    assert compute_export_probability(1, load_factor=0.1) >= 0.1

@@ -8,22 +8,29 @@ import numpy as np
 
 from meshfl.learning.analog.reductions import compute_quantiles
 from meshfl.learning.arrays import Floats
-from meshfl.learning.forecaster import compute_load_limits
+from meshfl.learning.forecaster import MAX_FORECAST_PEAKS
 from meshfl.learning.rounding import round_coarsely, round_readings
 
-# This quantile of the former magnitudes is the base load. A lower one would be that of an outage.
-_BASE_LOAD_LEVEL = 0.05
+# These quantiles of the former readings are their range. A wider one would include an outage.
+_RANGE_LEVELS = 0.05, 0.95
+# Fewer readings can be those of an incomplete interval, or of a meter that is starting.
+_MIN_READING_COUNT = 4
 
 
 def remove_former_load(values: Floats, run_step_count: int, *, is_new: bool) -> None:
     """Edit `values`, [step] in kW, whose last `run_step_count` steps follow a long gap.
 
-    The earlier steps become gaps if their base load exceeds the bound that the later ones give.
+    The earlier steps become gaps if their range lies beyond the bound that any later one gives.
     """
     readings = round_readings(values[None])
     # The decision reveals no more of a reading than a forecast does.
     former, resumed = np.hsplit(round_coarsely(readings) if is_new else readings, [-run_step_count])
-    if compute_quantiles(np.abs(former), [_BASE_LOAD_LEVEL]) > np.max(
-        np.abs(compute_load_limits(resumed))
-    ):
+    # Zeros are an outage, which is no evidence of another load.
+    magnitudes = np.abs(resumed[np.abs(resumed) > 0])
+    if len(magnitudes) < _MIN_READING_COUNT:
+        return
+    bound = MAX_FORECAST_PEAKS * magnitudes.max()
+    # The range of a site that imports and exports includes 0, and so any low load.
+    low, high = compute_quantiles(former, _RANGE_LEVELS)
+    if low > bound or high < -bound:
         values[:-run_step_count] = np.nan

@@ -5,9 +5,10 @@ the load, so the forecast's interval gets back the noise that the interpolation 
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshfl.learning.analog.network import LOWER, MEDIAN, UPPER
-from meshfl.learning.analog.windows import Windows
+from meshfl.learning.analog.windows import Indexes, Windows
 from meshfl.learning.arrays import Floats, count_steps
 
 # A history is sparse if under this share of its readings directly follow another.
@@ -15,25 +16,63 @@ _MAX_PAIR_SHARE = 0.1
 _MAX_INTERPOLATED_DAYS = 0.25
 # For normal noise, the 90% quantile over the mean magnitude of a sum of four values.
 _NOISE_FACTOR = 0.8
+# Changes are clipped at this multiple of this quantile, which 1% of normal ones exceed.
+_CLIP_FACTOR, _CLIP_LEVEL = 2, 0.8
+# A spike exceeds both adjacent readings, and this quantile of all, by this factor.
+_USUAL_PEAK_LEVEL, _MIN_SPIKE_RATIO = 0.95, 3
+
+
+def find_sparse_rows(loads: Floats) -> Indexes:
+    is_reading = loads == loads
+    pair_counts = count_steps(is_reading[:, 1:] & is_reading[:, :-1])
+    return np.flatnonzero(pair_counts < _MAX_PAIR_SHARE * count_steps(is_reading))
 
 
 def interpolate_sparse_rows(windows: Windows) -> Floats:
     """Edit the loads. Return [row] in kW: the 90% quantile of the noise, or 0 for a dense row."""
     past, day_steps = windows.loads[:, : windows.origin_column + 1], windows.day_steps
-    is_reading, noise_kw = past == past, np.zeros(len(past), np.float32)
-    pair_counts = count_steps(is_reading[:, 1:] & is_reading[:, :-1])
-    for row in np.flatnonzero(pair_counts < _MAX_PAIR_SHARE * count_steps(is_reading)):
-        (columns,) = is_reading[row].nonzero()
-        distances = np.diff(columns)
-        is_short = distances <= _MAX_INTERPOLATED_DAYS * day_steps
-        targets = columns[0] + np.flatnonzero(is_short.repeat(distances))
-        past[row, targets] = np.interp(targets, columns, past[row, columns])
+    noise_kw = np.zeros(len(past), np.float32)
+    for row in find_sparse_rows(past):
+        (columns,) = (past[row] == past[row]).nonzero()
+        targets = _find_short_gaps(columns, day_steps)
+        # Interpolation would turn a lone spike into an event of hours.
+        knots = columns[~_find_spikes(past[row, columns])]
+        past[row, targets] = np.interp(targets, knots, past[row, knots])
         # The change between two readings, minus that of the previous day, has no daily profile.
         later = columns[columns >= day_steps]
         changes = np.abs(np.diff(past[row, later] - past[row, later - day_steps]))
         if np.isfinite(changes).any():
-            noise_kw[row] = _NOISE_FACTOR * np.nanmean(changes)
+            limit = _CLIP_FACTOR * np.nanquantile(changes, _CLIP_LEVEL)
+            noise_kw[row] = _NOISE_FACTOR * np.nanmean(np.minimum(changes, limit))
     return noise_kw
+
+
+def repeat_sparse_readings(loads: Floats, day_steps: int) -> Floats:
+    """Return a copy in which each reading of a sparse row, with its noise, fills the next gap."""
+    repeated = loads.copy()
+    for row in find_sparse_rows(loads):
+        (columns,) = (loads[row] == loads[row]).nonzero()
+        targets = _find_short_gaps(columns, day_steps)
+        repeated[row, targets] = loads[row, columns[columns.searchsorted(targets) - 1]]
+    return repeated
+
+
+def _find_short_gaps(columns: Indexes, day_steps: int) -> Indexes:
+    """Return the columns between consecutive readings that are close enough to be joined."""
+    distances = np.diff(columns)
+    is_short = (distances <= _MAX_INTERPOLATED_DAYS * day_steps).repeat(distances)
+    is_short[columns[:-1] - columns[0]] = False
+    return np.asarray(columns[0] + np.flatnonzero(is_short))
+
+
+def _find_spikes(readings: Floats) -> NDArray[np.bool_]:
+    magnitudes = np.abs(readings)
+    # The first and the last reading can belong to a step.
+    padded = np.pad(magnitudes, 1, constant_values=np.inf)
+    references = np.maximum(padded[:-2], padded[2:]).clip(
+        np.quantile(magnitudes, _USUAL_PEAK_LEVEL)
+    )
+    return np.asarray(magnitudes / _MIN_SPIKE_RATIO > references)
 
 
 def widen_intervals(loads: Floats, noise_kw: Floats) -> None:
