@@ -91,6 +91,7 @@ def test_initial_low_readings_after_the_gap_keep_the_daily_overload(resumed, gap
     loads = np.concatenate([former, np.full(gap_day_count * 96, np.nan), resumed])
     forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
     assert forecast.peak.compute_overload_probability(85) >= 0.1
+    assert forecast.peak.upper_kw > 50
 
 
 def compute_export_probability(resumed_count, load_factor=1):
