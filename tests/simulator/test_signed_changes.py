@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from meshfl.faults.actions import ReplaceDevice, SetCuts, SetDeviceRunning
+from meshfl.host.message_queue import MessageQueue
 from meshfl.mesh.contact import NeighborContact
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.radio_changes import RadioChanges
@@ -143,3 +144,18 @@ def test_a_batch_takes_under_250_bytes_per_replacement():
         simulation.run_for(0.002)
     enrollment, revocation = simulation.signed_changes
     assert len(enrollment + revocation) < 20 * 250
+
+
+def test_only_a_restart_scans_the_inbox():
+    """A scan per new device makes a bulk enrollment quadratic."""
+    with start_simulation(LightFleet(40, 1, round_interval_seconds=900), "lan") as simulation:
+        simulation.run_for(200)
+        with patch.object(MessageQueue, "discard_messages") as discard_messages:
+            index = simulation.enroll_device(20)
+            simulation.run_for(100)
+            assert simulation.get_hosts()[0].get_device(index) is not None
+            discard_messages.assert_not_called()
+            set_running(simulation, index, False)
+            set_running(simulation, index, True)
+            simulation.run_for(100)
+        discard_messages.assert_called_once_with({index})

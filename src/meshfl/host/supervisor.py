@@ -144,9 +144,11 @@ class DeviceSupervisor:
 
     def _start_devices(self, indexes: list[int]) -> None:
         states = {index: self._storage.get_durable_state(index) for index in indexes}
+        # This scans the whole inbox, which an enrollment of many devices fills.
+        if restarted_indexes := [index for index in indexes if index in self._started_indexes]:
+            self._router.discard_queued(restarted_indexes)
         self._started_indexes.update(indexes)
         self.device_history.record_starts(states)
-        self._router.discard_queued(states)
         self.dispatcher.discard_durable_states(states)
         has_cluster_trees = self._platform.settings.has_cluster_trees
         create_paths: PathsFactory = ClusterTrees if has_cluster_trees else SharedTreePaths
