@@ -43,6 +43,7 @@ from meshfl.client.schema import (
 from meshfl.client.weather import WEATHER_PATH, WeatherInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.protocol.records import compute_hash
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 # Some msgspec releases encode a Decimal that is not finite by its name.
 _NON_FINITE_JSON = re.compile(rb"null|NaN|Infinity")
@@ -64,6 +65,8 @@ ABSENT_DEVICES_PATH = "/v1/fleet/absent-devices"
 ADJACENT_REGIONS_PATH = "/v1/fleet/adjacent-regions"
 # With this query parameter, a gateway forwards a request under these paths to another region.
 ROUTE_PARAMETER = "via"
+# A version number has at most one row per cluster, so a full page spans several numbers.
+_VERSION_PAGE_SIZE = 2 * MAX_CLUSTER_COUNT
 FORWARDED_PATHS = (
     "/v1/fleet",
     "/v1/summary",
@@ -313,6 +316,8 @@ class NodeClient:
 
         `newest_only` keeps the newest of each cluster.
         """
+        if self.route and limit is None and not newest_only:
+            return self._list_version_pages(cluster_id, max_version, include_unsaved)
         query = build_query(
             limit=limit,
             cluster_id=cluster_id,
@@ -321,6 +326,24 @@ class NodeClient:
             include_unsaved="true" if include_unsaved else None,
         )
         return self._get_json(f"/v1/versions{query}", list[SavedVersion])
+
+    def _list_version_pages(
+        self, cluster_id: str | None, max_version: int | None, include_unsaved: bool
+    ) -> list[SavedVersion]:
+        """A response that crosses a border has a size limit, and delays other queries."""
+        versions: list[SavedVersion] = []
+        while True:
+            page = self.list_versions(
+                limit=_VERSION_PAGE_SIZE,
+                cluster_id=cluster_id,
+                max_version=max_version,
+                include_unsaved=include_unsaved,
+            )
+            if len(page) < _VERSION_PAGE_SIZE:
+                return page + versions
+            # The page can lack some clusters of its lowest version, so the next one repeats it.
+            max_version = page[0].version
+            versions[:0] = (saved for saved in page if saved.version > max_version)
 
     def list_fleet_versions(
         self, limit: int, cluster_id: str | None = None, max_version: int | None = None
