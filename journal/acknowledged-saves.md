@@ -18,6 +18,7 @@ A version is *saved* once each holder that its record names has fsynced the comm
 
 If a holder never returns, its round stays committed and unsaved. It is still on the other holders and the replicas, and `export` writes it, because
 the nodes that knew a version to be saved can be destroyed too. Only a chain's newest 4 unsaved rounds are acknowledged again, which bounds the collect wave.
+A node also reports up to 32 rounds that it knows to be saved, so that the rounds of a [rejoined disk](bugs/recovery-lists-unacknowledged-version.md) leave that list.
 The history's `save` event still marks the commit.
 
 ## Options

@@ -441,7 +441,7 @@ def test_a_recovery_saves_a_candidate_that_another_disk_proves(create_fleet, lat
         other_store.write_batch(encode_states(1 << 32, {state: [5]}) | list_blobs(state, ()))
     [cluster] = run_json("recover", "--state", fleet.state)["clusters"]
     [saved] = run_json("export", "--data-dir", paths[0].parent, "--version", version.version)
-    assert saved["model_hash"] == model.hash.hex()
+    assert (saved["model_hash"], saved["witnesses"]) == (model.hash.hex(), [])
     assert later_count or cluster["source_version"] == version.version
 
 

@@ -3,11 +3,13 @@
 import pytest
 
 from meshfl.archive import layout
+from meshfl.errors import MeshflError
 from meshfl.host.group_commit import GroupCommit
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import open_model
 from meshfl.storage.data_directory import STATE_FILE, Identity, open_directory
 from tests.archive.test_node_archive import BASE_EPOCH, propose_version
+from tests.support.commands import run_command, run_json
 
 IDENTITY = Identity("fleet", "node-0")
 
@@ -82,3 +84,31 @@ def test_a_repair_skips_an_undecodable_state(tmp_path):
         stores.state.write_batch({layout.build_state_key(99): b"no state"})
     with open_directory(tmp_path, IDENTITY) as stores:
         assert len(layout.list_versions(stores.state)) == 5
+
+
+@pytest.mark.parametrize(
+    ("head_source", "message"),
+    [
+        ("repair", "3 of the 5 rounds of c1 were not found"),
+        ("intact_state", "3 of the 5 rounds of c1 were not found"),
+        (None, "no epoch names the last round of c1"),
+    ],
+)
+def test_export_writes_no_older_model_from_a_damaged_store(tmp_path, head_source, message):
+    directory, output_path = tmp_path / "data", tmp_path / "model.safetensors"
+    with open_directory(directory, IDENTITY) as stores:
+        commit_states(stores.state, [*COMMON_STATES, DurableState(OWN_STATES[-1].head, False)])
+        if head_source == "intact_state":
+            stores.state.write_batch({layout.build_state_key(99): b"no state"})
+        elif head_source is None:
+            keys = [key for key, _ in stores.state.scan_prefix(layout.STATE_PREFIX)]
+            stores.state.write_batch(dict.fromkeys(keys))
+    if head_source == "repair":
+        damage_store(directory)
+        with open_directory(directory, IDENTITY) as stores:
+            assert not layout.read_states(stores.state)[0]
+    command = "export", "--data-dir", directory, "--output", output_path
+    with pytest.raises(MeshflError, match=message):
+        run_command(*command)
+    assert not output_path.exists()
+    assert [row["round"] for row in run_json(*command, "--version", 3)] == [2]

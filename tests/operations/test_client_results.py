@@ -156,7 +156,7 @@ def test_the_newest_version_of_a_former_cluster_needs_all_witnesses(nodes, tmp_p
         ("c1", 7, ("--all",)),
     ],
 )
-def test_export_writes_an_unannounced_version_unless_it_is_a_head(
+def test_export_writes_an_unannounced_version(
     nodes, monkeypatch, tmp_path, cluster_id, round_number, options
 ):
     def is_unannounced(row):
@@ -175,7 +175,7 @@ def test_export_writes_an_unannounced_version_unless_it_is_a_head(
         update_body(nodes, f"/{node}/v1/fleet", has_former_clusters=True)
     monkeypatch.setattr(QueryInsensitiveBodies, "get", get_body)
     exported = run_json("export", *nodes.url_options, "--output", tmp_path, *options)
-    assert any(map(is_unannounced, exported)) == (round_number < 7)
+    assert any(map(is_unannounced, exported))
 
 
 def test_export_writes_an_unannounced_head_as_the_newest(nodes, tmp_path):
@@ -184,6 +184,7 @@ def test_export_writes_an_unannounced_head_as_the_newest(nodes, tmp_path):
     for node in range(3):
         nodes.bodies[f"/{node}/v1/versions"] = msgspec.json.encode(rows)
     assert [r["round"] for r in run_json("export", *nodes.url_options, "-o", tmp_path)] == [7, 7]
+    assert rows[6] in run_json("export", *nodes.url_options)
 
 
 @pytest.mark.parametrize("options", [(), ("--all",), ("--cluster", "c0")])

@@ -16,6 +16,7 @@ from meshfl.admin.replay import add_current_revocations, adopt_changes
 from meshfl.archive import layout
 from meshfl.archive.chain_index import build_final_round_rows, read_final_rounds
 from meshfl.archive.holder_rule import find_ancestor
+from meshfl.archive.save_ledger import SaveLedger
 from meshfl.archive.wire.messages import ArchivedVersion
 from meshfl.errors import CorruptStoreError, InputError
 from meshfl.node.branch_revocations import BranchRevocation, list_discarded_revocations
@@ -306,7 +307,7 @@ def convert_directory(
                 batch |= build_final_round_rows(find_unlisted_rounds(survivor, store, epoch))
                 for source in (g.source for g in registry.generations if g.source):
                     if previous is not None and source.fleet_id == previous.fleet_id:
-                        batch |= promote_candidates(store, source)
+                        batch |= promote_candidates(store, source, {d.device_id for d in devices})
                 batch |= build_replacement_batch(store, signed_changes)
                 batch |= build_revocation_rows(registry.branch_revocations.values())
                 if (stored := read_stored_changes(store)) != signed_changes[: len(stored)]:
@@ -315,18 +316,23 @@ def convert_directory(
             store.write_batch(batch | rows)
 
 
-def promote_candidates(store: Store, source: SourceEpoch) -> dict[bytes, bytes | None]:
+def promote_candidates(
+    store: Store, source: SourceEpoch, device_ids: Container[str]
+) -> dict[bytes, bytes | None]:
     """Return the batch that saves the candidates whose commit `source` proves.
 
-    The next generation lacks the lineage of `source`, and so could not decide them.
+    The next generation lacks the lineage of `source`, and so could not decide them. They count as
+    acknowledged only by the holders among `device_ids`, the devices of the store's node.
     """
     batch: dict[bytes, bytes | None] = {}
+    ledger = SaveLedger(store, batch, device_ids)
     for candidate in layout.list_candidates(store):
         version = candidate.version
         record = find_ancestor(candidate, source.number, source.lineage)
         if record and (model := layout.read_candidate_model(store, version.model_hash)):
             archived = ArchivedVersion(version, record.holders, record.validation_loss, model)
             batch |= {**layout.encode_version(archived), layout.build_candidate_key(version): None}
+            ledger.add_unsaved_version(version, record.holders)
     return batch
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
 from meshfl.archive.round_search import SearchProgress
-from meshfl.archive.save_ledger import list_unsaved_rounds
+from meshfl.archive.save_ledger import ACKNOWLEDGMENT_LEVEL, list_unsaved_rounds
 from meshfl.archive.wire.reports import ArchiveReport, VersionHolder
 from meshfl.archive.wire.round_coverage import decode_rounds, encode_rounds, list_due_rounds
 from meshfl.protocol.locations import SAFE_NODE_COUNT, select_locations
@@ -52,8 +52,8 @@ def plan_chains(
 ) -> tuple[Chain, ...]:
     """`holders` are those of the new versions in `clusters`, by cluster identifier."""
     current_ids = [entry.head.cluster_id for entry in clusters if entry.head.round]
-    due_rounds, chains = list_due_rounds(head), []
-    for cluster_id in sorted((*current_ids, *dict(final_rounds))):
+    due_rounds, last_rounds, chains = list_due_rounds(head), dict(final_rounds), []
+    for cluster_id in sorted((*current_ids, *last_rounds)):
         chain = head.chains.get(cluster_id) or Chain(cluster_id)
         if new_holders := holders.get(cluster_id, ()):
             chain = replace(chain, holders=tuple(sorted(w.device_id for w in new_holders)))
@@ -62,8 +62,8 @@ def plan_chains(
         candidates = (*(holder.location for holder in new_holders), *inputs.locations)
         due_round = due_rounds.get(cluster_id, 0)
         chain = replace(chain, replicas=_plan_replicas(chain, due_round, candidates, inputs))
-        chain = replace(chain, unsaved_rounds=_plan_unsaved_rounds(head, cluster_id, inputs.report))
-        chains.append(_plan_gaps(chain, due_round, inputs))
+        unsaved = _plan_unsaved_rounds(head, cluster_id, last_rounds.get(cluster_id, 0), inputs)
+        chains.append(_plan_gaps(replace(chain, unsaved_rounds=unsaved), due_round, inputs))
     return tuple(chains)
 
 
@@ -97,10 +97,15 @@ def _plan_replicas(
     return tuple(sorted((*replicas, *absent), key=lambda replica: replica.location))
 
 
-def _plan_unsaved_rounds(head: Epoch, cluster_id: str, report: ArchiveReport) -> bytes:
-    acks = (ack for ack in report.acks if ack.cluster_id == cluster_id and not ack.pending_mask)
-    saved = {ack.round for ack in acks}
-    rounds = list_unsaved_rounds(head).get(cluster_id, ())
+def _plan_unsaved_rounds(
+    head: Epoch, cluster_id: str, final_round: int, inputs: ChainInputs
+) -> bytes:
+    """A rejoined disk can raise `final_round` by rounds that no record has shown as saved."""
+    acks = inputs.report.acks
+    saved = {ack.round for ack in acks if ack.cluster_id == cluster_id and not ack.pending_mask}
+    rounds = BitMap(list_unsaved_rounds(head).get(cluster_id, ()))
+    if head.record.level >= ACKNOWLEDGMENT_LEVEL:
+        rounds.update(range(head.last_rounds.get(cluster_id, 0) + 1, final_round + 1))
     return encode_rounds(BitMap(number for number in rounds if number not in saved))
 
 

@@ -12,7 +12,13 @@ from msgspec import Struct, msgpack
 
 from meshfl.archive import layout
 from meshfl.consensus.forks import is_conflicting
-from meshfl.protocol.records import NO_EPOCH, Epoch, compute_hash, decode_epoch_record
+from meshfl.protocol.records import (
+    NO_EPOCH,
+    Epoch,
+    EpochRecord,
+    compute_hash,
+    decode_epoch_record,
+)
 from meshfl.protocol.store import Store
 
 SALVAGED_HEAD_KEY = b"host/salvaged"
@@ -57,3 +63,14 @@ def build_salvaged_rows(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
 def read_salvaged_head(store: Store) -> SalvagedHead | None:
     encoded = store.read_value(SALVAGED_HEAD_KEY)
     return None if encoded is None else msgpack.decode(encoded, type=SalvagedHead)
+
+
+def read_newest_record(store: Store) -> EpochRecord:
+    """Return the newest head of an intact device state or of a repair, or that of NO_EPOCH."""
+    prefixes = layout.STATE_PREFIX, layout.PART_PREFIX
+    rows = {key: value for prefix in prefixes for key, value in store.scan_prefix(prefix)}
+    encoded_records = [encoded_head for encoded_head, _ in layout.list_intact_heads(rows)]
+    if salvaged_head := read_salvaged_head(store):
+        encoded_records.append(salvaged_head.encoded_record)
+    records = map(decode_epoch_record, encoded_records)
+    return max(records, key=lambda record: record.number, default=NO_EPOCH.record)

@@ -11,6 +11,7 @@ Protocol level 1 has no acknowledgments, and counts a version as saved at its co
 
 from collections.abc import Container, Iterable, Mapping, Sequence
 from functools import lru_cache
+from itertools import islice
 
 from msgspec import msgpack
 from pyroaring import AbstractBitMap, FrozenBitMap
@@ -24,6 +25,8 @@ UNSAVED_KEY = b"host/unsaved"
 ACKNOWLEDGMENT_LEVEL = 2
 # Only a chain's newest unsaved rounds are acknowledged, since the others' holders may be dead.
 MAX_ACKNOWLEDGED_COUNT = 4
+# A node also reports this many rounds of a chain that it knows to be saved, each for one record.
+MAX_SAVED_COUNT = 32
 # The pending_mask of a node that has none of the holders. A record names at most 5.
 _NO_ACKNOWLEDGMENT = 0x7F
 _NO_ROUNDS = FrozenBitMap()
@@ -99,11 +102,15 @@ class SaveLedger:
             return
         if version.round not in list_unsaved_rounds(self._epoch).get(cluster_id, _NO_ROUNDS):
             return
+        self.add_unsaved_version(version, holders)
+
+    def add_unsaved_version(self, version: Version, holders: Sequence[str]) -> None:
+        """Keep `version` unlisted until an announcement or an epoch shows it as saved."""
         bits = [1 << i for i, holder in enumerate(holders) if holder not in self._device_ids]
         # A candidate that the next version has decided does not know the other holders.
         is_holder = len(bits) < len(holders) >= HOLDER_COUNT
         if mask := sum(bits) if is_holder else _NO_ACKNOWLEDGMENT:
-            self.pending_masks.setdefault(cluster_id, {})[version.round] = mask
+            self.pending_masks.setdefault(version.cluster_id, {})[version.round] = mask
             self._write_row()
 
     def add_announcement(self, acks: Iterable[SaveAck]) -> bool:
@@ -116,8 +123,11 @@ class SaveLedger:
         """Return what the node knows of the `held` rounds that `epoch` does not show as saved."""
         acks = []
         for cluster_id, rounds in list_unsaved_rounds(epoch).items():
-            masks, held_rounds = self.pending_masks.get(cluster_id, {}), held.get(cluster_id, ())
-            for round_number in rounds.to_array()[-MAX_ACKNOWLEDGED_COUNT:]:
+            masks = self.pending_masks.get(cluster_id, {})
+            held_rounds = held.get(cluster_id, _NO_ROUNDS)
+            saved_rounds = (rounds & held_rounds) - FrozenBitMap(masks)
+            newest_rounds = rounds.to_array()[-MAX_ACKNOWLEDGED_COUNT:]
+            for round_number in sorted({*newest_rounds, *islice(saved_rounds, MAX_SAVED_COUNT)}):
                 mask = masks.get(round_number, 0)
                 if round_number in held_rounds and mask != _NO_ACKNOWLEDGMENT:
                     acks.append(SaveAck(cluster_id, round_number, mask))

@@ -202,9 +202,6 @@ class RegionCatalog:
                     found = [saved for saved in found if saved.cluster_id != cluster_id]
                 else:
                     gaps.append(problem)
-        if selection.version is None and not selection.newest_only:
-            # The nodes that knew an earlier epoch's version to be saved may be gone.
-            found = [v for v in found if v.witnesses or v.version < self._fleet.epoch]
         return VersionListing(selection.select_versions(found), gaps, warnings)
 
     def get_model(self, saved: SavedVersion) -> bytes:

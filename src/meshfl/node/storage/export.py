@@ -4,22 +4,23 @@ import logging
 import tempfile
 import threading
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
+from meshfl.archive.chain_index import read_final_rounds
 from meshfl.archive.layout import (
     StoredVersion,
     list_candidates,
     list_versions,
     read_candidate_model,
     read_model,
-    read_newest_epoch,
 )
+from meshfl.archive.salvaged_head import read_newest_record
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionListing, VersionSelection
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.protocol.records import NO_EPOCH, Version, compute_hash
+from meshfl.protocol.records import Version, compute_hash
 from meshfl.protocol.store import Store
 from meshfl.storage.backup import copy_database
 from meshfl.storage.data_directory import STATE_FILE
@@ -63,9 +64,7 @@ class VersionReader:
 
         The disk's newest epoch proves its heads, whose models a device's state may hold.
         """
-        stored_versions, record = list_versions(self._store), NO_EPOCH.record
-        with suppress(CorruptStoreError):
-            record = read_newest_epoch(self._store).record
+        stored_versions, record = list_versions(self._store), read_newest_record(self._store)
         stored_versions += (
             StoredVersion(entry.head, (), entry.validation_loss)
             for entry in record.clusters
@@ -75,10 +74,19 @@ class VersionReader:
         held_ids = {saved.cluster_id for saved in found}
         heads: dict[str, SavedVersion | Version] = {saved.cluster_id: saved for saved in found}
         heads.update((entry.head.cluster_id, entry.head) for entry in record.clusters)
-        ends = selection.describe_missing_ends(found, dict(record.final_rounds))
+        final_rounds, headless_ids = dict(record.final_rounds), []
+        if record.number <= 0:
+            final_rounds = read_final_rounds(self._store)
+            headless_ids = sorted(held_ids - final_rounds.keys())
+        ends = selection.describe_missing_ends(found, final_rounds)
         problems = [
             *ends.items(),
             *((key, gap) for key in heads for gap in selection.describe_gaps(found, [heads[key]])),
+            *(
+                (key, f"no epoch names the last round of {key}")
+                for key in headless_ids
+                if selection.version is None and selection.cluster_id in (None, key)
+            ),
         ]
         omitted_ids = ends.keys() if selection.newest_only and not selection.cluster_id else set()
         listing = VersionListing([], [], [])

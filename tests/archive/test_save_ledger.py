@@ -1,0 +1,38 @@
+"""The rounds that a rejoined disk adds to a former cluster count as saved only if they were."""
+
+import pytest
+from msgspec import msgpack
+
+from meshfl.archive.layout import list_versions
+from meshfl.archive.replica_plan import ChainInputs, plan_chains
+from meshfl.archive.save_ledger import MAX_SAVED_COUNT, UNSAVED_KEY, list_unsaved_rounds
+from meshfl.archive.wire.reports import ArchiveReport
+from meshfl.protocol.durable import DurableState
+from meshfl.protocol.records import Chain, build_epoch
+from tests.archive.test_node_archive import (
+    build_unindexed_store,
+    build_version,
+    open_archive,
+    write_archive,
+)
+
+LAST_ROUND = 2 * MAX_SAVED_COUNT
+
+
+@pytest.mark.parametrize("unsaved_rounds", [[], [LAST_ROUND], [3, *range(58, LAST_ROUND + 1)]])
+@pytest.mark.parametrize("level", [1, 2])
+def test_a_raised_final_round_saves_no_unacknowledged_round(level, unsaved_rounds):
+    versions = (build_version(n, holders=("own", "b", "c")) for n in range(1, LAST_ROUND + 1))
+    store = build_unindexed_store(versions)
+    store.write_batch({UNSAVED_KEY: msgpack.encode({"c1": dict.fromkeys(unsaved_rounds, 0b110)})})
+    archive, final_rounds = open_archive(store), (("c1", LAST_ROUND),)
+    head = build_epoch(100, range(3), final_rounds=(("c1", 2),), chains=(Chain("c1"),), level=level)
+    for number in range(101, 104):
+        inputs = ChainInputs(ArchiveReport(acks=archive.list_acks(head)))
+        chains = plan_chains(head, (), final_rounds, {}, inputs)
+        head = build_epoch(number, range(3), final_rounds=final_rounds, chains=chains, level=level)
+        archive.add_commit(DurableState(head), keeps_all=False)
+        write_archive(store, archive)
+    expected = unsaved_rounds if level > 1 else []
+    assert [s.version.round for s in list_versions(store) if not s.witnesses] == expected
+    assert list(list_unsaved_rounds(head).get("c1", ())) == expected
