@@ -1,4 +1,4 @@
-"""The rounds that a rejoined disk adds to a former cluster count as saved only if they were."""
+"""A rejoined or repaired disk makes no unacknowledged round count as saved."""
 
 import pytest
 from msgspec import msgpack
@@ -6,15 +6,17 @@ from msgspec import msgpack
 from meshfl.archive.layout import list_versions
 from meshfl.archive.replica_plan import ChainInputs, plan_chains
 from meshfl.archive.save_ledger import MAX_SAVED_COUNT, UNSAVED_KEY, list_unsaved_rounds
-from meshfl.archive.wire.reports import ArchiveReport
+from meshfl.archive.wire.reports import ArchiveReport, SaveAck
 from meshfl.protocol.durable import DurableState
-from meshfl.protocol.records import Chain, build_epoch
+from meshfl.protocol.records import Chain, ClusterEntry, Version, build_epoch, open_model
+from meshfl.storage.data_directory import open_directory
 from tests.archive.test_node_archive import (
     build_unindexed_store,
     build_version,
     open_archive,
     write_archive,
 )
+from tests.archive.test_salvaged_head import IDENTITY, commit_states, damage_store
 
 LAST_ROUND = 2 * MAX_SAVED_COUNT
 
@@ -36,3 +38,21 @@ def test_a_raised_final_round_saves_no_unacknowledged_round(level, unsaved_round
     expected = unsaved_rounds if level > 1 else []
     assert [s.version.round for s in list_versions(store) if not s.witnesses] == expected
     assert list(list_unsaved_rounds(head).get("c1", ())) == expected
+
+
+def test_a_repair_that_loses_the_ledger_saves_no_unacknowledged_round(tmp_path):
+    model = open_model(b"model")
+    clusters = (ClusterEntry(Version("c1", 2, 1, model.hash), 3),)
+    chains = (Chain("c1", ("own", "b", "c")),)
+    head = build_epoch(2, range(3), clusters=clusters, chains=chains, level=2)
+    with open_directory(tmp_path, IDENTITY) as stores:
+        archive = commit_states(
+            stores.state, [DurableState(head, False, models=frozenset([model]))]
+        )
+        assert archive.list_acks(head) == (SaveAck("c1", 1, 0b110),)
+        stores.state.write_batch({UNSAVED_KEY: None})
+    damage_store(tmp_path)
+    with open_directory(tmp_path, IDENTITY) as stores:
+        archive = commit_states(stores.state, [DurableState(head)])
+        assert archive.list_acks(head) == (SaveAck("c1", 1, 0b110),)
+        assert [stored.witnesses for stored in list_versions(stores.state)] == [()]
