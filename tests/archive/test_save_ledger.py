@@ -3,7 +3,7 @@
 import pytest
 from msgspec import msgpack
 
-from meshfl.archive.layout import list_versions
+from meshfl.archive.layout import STATE_PREFIX, list_versions
 from meshfl.archive.replica_plan import ChainInputs, plan_chains
 from meshfl.archive.save_ledger import MAX_SAVED_COUNT, UNSAVED_KEY, list_unsaved_rounds
 from meshfl.archive.wire.reports import ArchiveReport, SaveAck
@@ -40,7 +40,13 @@ def test_a_raised_final_round_saves_no_unacknowledged_round(level, unsaved_round
     assert list(list_unsaved_rounds(head).get("c1", ())) == expected
 
 
-def test_a_repair_that_loses_the_ledger_saves_no_unacknowledged_round(tmp_path):
+NO_HEAD_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no remaining row names the unsaved rounds"
+)
+
+
+@pytest.mark.parametrize("loses_states", [False, pytest.param(True, marks=NO_HEAD_XFAIL)])
+def test_a_repair_that_loses_the_ledger_saves_no_unacknowledged_round(tmp_path, loses_states):
     model = open_model(b"model")
     clusters = (ClusterEntry(Version("c1", 2, 1, model.hash), 3),)
     chains = (Chain("c1", ("own", "b", "c")),)
@@ -50,7 +56,8 @@ def test_a_repair_that_loses_the_ledger_saves_no_unacknowledged_round(tmp_path):
             stores.state, [DurableState(head, False, models=frozenset([model]))]
         )
         assert archive.list_acks(head) == (SaveAck("c1", 1, 0b110),)
-        stores.state.write_batch({UNSAVED_KEY: None})
+        state_keys = [key for key, _ in stores.state.scan_prefix(STATE_PREFIX) if loses_states]
+        stores.state.write_batch(dict.fromkeys([UNSAVED_KEY, *state_keys]))
     damage_store(tmp_path)
     with open_directory(tmp_path, IDENTITY) as stores:
         archive = commit_states(stores.state, [DurableState(head)])
