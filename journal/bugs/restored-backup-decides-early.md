@@ -7,8 +7,8 @@ without `--force`, and called a device that had changed its region revoked.
 no catch-up restores them.
 
 **Fix.** The lookup of a device and the search for routes catch up with each region that decides their result. `device rate` and the rolling restart
-catch up too. A node's `ratings.json` takes precedence over the registry.
+catch up too. A node's `ratings.json` takes precedence over the registry if it is newer.
 
-**Cost.** `device rate` contacts nodes, and has `--url`. The rolling restart takes the operator's lock for a moment.
+**Cost.** `device rate` contacts nodes with `--url`, or if nodes.json differs from the registry. The rolling restart takes the operator's lock for a moment.
 
 **Test.** The four tests named `test_a_restored_backup_*`.

@@ -11,6 +11,7 @@ import pytest
 
 from meshfl.admin.regional_changes import read_unpublished
 from meshfl.admin.registry import lock_operator_directory, read_registry
+from meshfl.errors import InputError
 from meshfl.node.config import read_node_list
 from tests.regions.support import TownFleet
 from tests.support.commands import run_command
@@ -107,3 +108,18 @@ def test_a_command_is_all_or_none_at_each_write(tmp_path, name, fault):
         assert describe_state(state) == after, write_count
     # Only renames follow the commit, and they need no space.
     assert outcomes == {False, fault != "full disk"}
+
+
+def test_an_enrollment_into_a_symbolic_link_is_refused_before_its_commit(tmp_path):
+    fleet = TownFleet(tmp_path, [3, 3], 6, BRIDGES)
+    (link := fleet.state / "node-6").symlink_to(target := tmp_path / "disk")
+    target.mkdir()
+    before = describe_state(fleet.state)
+    command = "device", "enroll", "new", "--neighbors", fleet.towns[0][0]
+    with pytest.raises(InputError, match="node-6 cannot be replaced"):
+        fleet.run_command(*command)
+    assert describe_state(fleet.state) == before
+    link.unlink()
+    link.mkdir()
+    fleet.run_command(*command)
+    assert (link / "node.toml").exists()

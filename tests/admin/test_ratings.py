@@ -1,16 +1,20 @@
 """A rating reaches the directory of its device's node, and no other file that a node gets."""
 
 import json
+import os
+import shutil
 import struct
 import zlib
 from pathlib import Path
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec import msgpack
 
 from meshfl import api
+from meshfl.admin import publishing
 from meshfl.admin.device_files import open_new_devices, open_ratings
-from meshfl.admin.enrollment import enroll_devices, replace_device
+from meshfl.admin.enrollment import NewDevice, enroll_devices, replace_device
 from meshfl.admin.ratings import rate_devices
 from meshfl.admin.registry import open_operator_state
 from meshfl.errors import InputError
@@ -19,6 +23,7 @@ from meshfl.node.ratings import RatingsFile
 from meshfl.readings.device_columns import read_optional_columns, read_ratings
 from meshfl.readings.importing.importer import import_fleet
 from meshfl.readings.importing.options import ImportOptions
+from tests.support.commands import run_command
 
 RATINGS_KW = {"a": 250.0, "b": 400.5, "d": 630.0}
 
@@ -80,6 +85,36 @@ def test_changed_ratings_reach_a_running_node_and_its_replacement(state_director
     assert merge_ratings(state_directory) == expected
 
 
+def rate_device(state_directory, device_id, rating_kw):
+    path = state_directory.parent / "ratings.csv"
+    path.write_text(f"device_id,rating_kw\n{device_id},{rating_kw}\n")
+    assert run_command("device", "rate", "--from", path, "--state", state_directory).exit_code == 0
+
+
+@pytest.mark.parametrize("is_registry_newer", [True, False])
+def test_the_newer_of_registry_and_file_has_the_ratings(state_directory, is_registry_newer):
+    older = shutil.copytree(state_directory, state_directory.with_name("older"))
+    for path in older.glob(f"*/{RATINGS_FILE}"):
+        os.utime(path, (1e9, 1e9))
+    rate_device(state_directory, "a", 10)
+    source, target = (state_directory, older) if is_registry_newer else (older, state_directory)
+    shutil.copytree(
+        source / "operator", target / "operator", copy_function=shutil.copy, dirs_exist_ok=True
+    )
+    # This command makes the registry newer than every file.
+    with open_operator_state(target) as state:
+        state.save_registry()
+    with open_operator_state(target) as state:
+        assert load_ratings(replace_device(state, "a", whole_node=True))["a"] == 10
+
+
+def test_rate_contacts_no_node_if_the_registry_is_current(state_directory):
+    with patch.object(publishing, "find_gateways", return_value=[]) as find_gateways:
+        rate_device(state_directory, "a", 10)
+    find_gateways.assert_not_called()
+    assert merge_ratings(state_directory)["a"] == 10
+
+
 @pytest.mark.parametrize(
     ("content", "message"),
     [
@@ -118,3 +153,17 @@ def test_optional_columns_skip_rows_without_a_device(tmp_path):
     (path := tmp_path / "devices.csv").write_text("device_id,region,x\na,007,1\n,,\nb,,2\n")
     assert read_optional_columns(path)["region"].to_pylist() == ["007", ""]
     assert read_ratings(path) is None
+
+
+def test_a_gateway_without_a_majority_does_not_shorten_the_node_list(state_directory, tmp_path):
+    backup = shutil.copytree(state_directory / "operator", tmp_path / "backup")
+    with open_operator_state(state_directory) as state:
+        enroll_devices(state, [NewDevice("e", ["a"])])
+    shutil.copytree(backup, state_directory / "operator", dirs_exist_ok=True)
+    head = Mock(
+        reaches_majority=False, change_count=0, shared_settings={}, branch_revocations=[], term=0
+    )
+    with open_operator_state(state_directory) as state:
+        publishing.catch_up_registry(state, [Mock(head=head, count_common_changes=lambda _: 0)])
+        rate_devices(state, {"a": 10})
+    assert len(read_node_list(state_directory)) == 3

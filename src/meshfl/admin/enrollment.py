@@ -22,7 +22,7 @@ from meshfl.admin.node_records import (
     describe_new_node,
     move_node,
 )
-from meshfl.admin.ratings import assign_ratings, reload_ratings, write_ratings
+from meshfl.admin.ratings import assign_ratings, write_ratings
 from meshfl.admin.registry import NodeRecord, OperatorState
 from meshfl.client.schema import CHANGE_PAGE_BYTES
 from meshfl.errors import FieldError, InputError
@@ -126,7 +126,6 @@ def replace_device(
         issue_change(state, lambda number: DeviceReset(number, index))
         state.save_registry()
         return None
-    reload_ratings(record)
     record.save_predecessor()
     if is_moved:
         move_node(record, *plan_new_sites(state, [address or entry.mesh_address], api_port, entry))
@@ -195,6 +194,18 @@ def _check_directory_unused(directory: Path) -> None:
         )
 
 
+def _remove_empty_directory(directory: Path) -> None:
+    """The commit renames the new directory to this path, and must not fail."""
+    try:
+        with suppress(FileNotFoundError):
+            directory.rmdir()
+    except OSError as error:
+        raise InputError(
+            f"{directory} cannot be replaced ({error.strerror}), so nothing was changed; if it is "
+            "a symbolic link or a mount point, remove it, and move the new directory afterwards"
+        ) from None
+
+
 def _issue_with_keys(
     state: OperatorState, records: Sequence[NodeRecord], build_change: Callable[..., Change]
 ) -> None:
@@ -255,7 +266,8 @@ def _provision_nodes(
         issue_with_keys()
         return
     for record in records:
-        _check_directory_unused(Path(record.entry.config).parent)
+        _check_directory_unused(directory := Path(record.entry.config).parent)
+        _remove_empty_directory(directory)
     # The keys come with the directories, which need the peers that follow from a draft.
     for record in records:
         record.public_key = bytes(PUBLIC_KEY_BYTES)

@@ -249,8 +249,9 @@ def catch_up_registry(
     """Adopt the gateways' further changes in memory, and return their number."""
     registry = state.registry
     first_count, chain_hashes = len(registry.changes), list_chain_hashes(registry.changes)
-    if gateways:
+    if any(gateway.head.reaches_majority for gateway in gateways):
         state.unchecked_entries = None
+    if gateways:
         registry.adopt_edited_settings(gateways[0].head.shared_settings)
     for gateway in gateways:
         revocations = map(decode_branch_revocation, gateway.head.branch_revocations)
@@ -277,7 +278,10 @@ def catch_up_registry(
                 f"nothing was changed, because {gateway.client.url} has another change "
                 f"{common_count}"
             )
-    return len(registry.changes) - first_count
+    if adopted_count := len(registry.changes) - first_count:
+        # An adopted change may have given a node another directory.
+        state.adopt_newer_ratings()
+    return adopted_count
 
 
 def _repair_change(state: OperatorState, gateway: Gateway, sequence: int) -> bool:

@@ -4,32 +4,22 @@ A signed change reaches every node, so none holds a rating.
 """
 
 from collections.abc import Iterable, Mapping
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec import json
 
 from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.registry import NodeRecord, OperatorState
-from meshfl.errors import FieldError, InputError
-from meshfl.node.config import RATINGS_FILE, decode_file
-from meshfl.node.ratings import decode_ratings
+from meshfl.errors import FieldError
+from meshfl.node.config import RATINGS_FILE
 
 # By device identifier. None removes a rating.
 Ratings = Mapping[str, float | None]
 
 
-def reload_ratings(record: NodeRecord) -> None:
-    """Follow the node's valid file. A restored registry may be older, and no change has ratings."""
-    with suppress(InputError):
-        record.ratings_kw = decode_file(get_ratings_path(record), decode_ratings)
-
-
 def assign_ratings(ratings_kw: Ratings, hosts: Mapping[str, NodeRecord]) -> list[NodeRecord]:
     """Edit the records in `hosts`, which is keyed like `ratings_kw`. Return the changed ones."""
     changed = {}
-    for record in {record.entry.name: record for record in hosts.values()}.values():
-        reload_ratings(record)
     for device_id, rating_kw in ratings_kw.items():
         record = hosts[device_id]
         if record.ratings_kw.get(device_id) == rating_kw:

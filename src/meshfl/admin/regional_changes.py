@@ -43,8 +43,9 @@ logger = logging.getLogger(__name__)
 
 
 class RegionalChanges:
-    def __init__(self, state_directory: Path, urls: Sequence[str]) -> None:
-        self.state_directory, self._urls = state_directory, urls
+    def __init__(self, state_directory: Path, urls: Sequence[str], is_local: bool = False) -> None:
+        """With `is_local`, a region catches up only if nodes.json differs from its registry."""
+        self.state_directory, self._urls, self._is_local = state_directory, urls, is_local
         self.region_names = list_region_names(state_directory)
         # By name, the regions that were opened.
         self.changes: dict[str, FleetChange] = {}
@@ -62,7 +63,10 @@ class RegionalChanges:
         """Catch up with the region's running nodes, at the first call."""
         if name not in self.changes:
             state = load_operator_state(self.state_directory, name)
-            self.changes[name] = begin_change(state, self._urls)
+            if self._is_local and set(state.list_saved_entries()) == set(state.entries):
+                self.changes[name] = FleetChange(state, [])
+            else:
+                self.changes[name] = begin_change(state, self._urls)
             self._change_counts[name] = len(state.registry.changes)
             state.transaction = self.transaction
         return self.changes[name].state
@@ -188,7 +192,11 @@ class RegionalChanges:
 
 @contextmanager
 def open_regional_changes(
-    state_directory: Path, urls: Sequence[str] = (), *, publishes: bool = True
+    state_directory: Path,
+    urls: Sequence[str] = (),
+    *,
+    publishes: bool = True,
+    is_local: bool = False,
 ) -> Iterator[RegionalChanges]:
     """Let the caller issue and save changes, then commit and publish them.
 
@@ -197,7 +205,7 @@ def open_regional_changes(
     with lock_operator_directory(state_directory):
         if publishes:
             _publish_interrupted_changes(state_directory, urls)
-        changes = RegionalChanges(state_directory, urls)
+        changes = RegionalChanges(state_directory, urls, is_local)
         earlier_names = set(read_unpublished(state_directory))
         try:
             yield changes

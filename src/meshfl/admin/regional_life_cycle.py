@@ -26,7 +26,6 @@ from meshfl.admin.enrollment import NewDevice
 from meshfl.admin.enrollment_bodies import list_single_changes
 from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.mesh_graph import build_mesh_graph, iterate_specs
-from meshfl.admin.ratings import reload_ratings
 from meshfl.admin.regional_changes import RegionalChanges
 from meshfl.admin.registry import OperatorState, Registry
 from meshfl.client.regions import describe_regions
@@ -280,7 +279,6 @@ def _move_island(
     devices: list[NewDevice] = []
     for index in island:
         spec, record = specs[index], hosts[index]
-        reload_ratings(record)
         device = NewDevice(
             spec.device_id,
             list(dict.fromkeys(neighbor_ids[index])),

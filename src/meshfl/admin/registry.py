@@ -42,6 +42,7 @@ from meshfl.node.changes import AuthorityChange, get_term, open_change, skip_ver
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
 from meshfl.node.credentials import KEY_SERIAL_BITS
 from meshfl.node.enrollments import open_body
+from meshfl.node.ratings import decode_ratings
 from meshfl.protocol.lineage import Lineage
 from meshfl.protocol.records import Version
 from meshfl.protocol.regions import ONLY_REGION, Region
@@ -242,8 +243,10 @@ class OperatorState:
     registry: Registry
     # If set, this state's files are written with its next `commit`.
     transaction: "OperatorTransaction | None" = None
-    # The `entries` that were read from disk, until the registry has caught up with a running node.
+    # The `entries` that were read from disk, until the registry has caught up with a majority.
     unchecked_entries: list[NodeEntry] | None = None
+    # The Registry.last_serial on disk: the Unix microseconds of the command that saved it.
+    saved_serial: int = 0
 
     @property
     def entries(self) -> list[NodeEntry]:
@@ -265,6 +268,14 @@ class OperatorState:
             return entries + [e for e in files.read_node_list(directory) if e.region in saved_names]
         records = (r for name in saved_names for r in read_registry(directory, name).nodes)
         return entries + [record.entry for record in records if record.entry.device_count]
+
+    def adopt_newer_ratings(self) -> None:
+        """No change has ratings, so a restored registry follows the valid files that are newer."""
+        for record in self.registry.nodes:
+            path = record.entry.config.removesuffix(files.CONFIG_FILE) + files.RATINGS_FILE
+            with suppress(OSError, InputError):
+                if os.stat(path).st_mtime_ns // 1000 > self.saved_serial:
+                    record.ratings_kw = decode_file(Path(path), decode_ratings)
 
     def save_registry(self) -> None:
         if self.transaction:
@@ -489,6 +500,7 @@ def load_operator_state(state_directory: Path, region_name: str) -> OperatorStat
     """The caller holds `lock_operator_directory`."""
     state_directory = state_directory.absolute()
     registry = read_registry(state_directory, region_name)
+    saved_serial = registry.last_serial
     # A revocation must exceed the serial numbers that another copy has issued, of which only the
     # clock may tell.
     registry.last_serial = max(registry.last_serial, time.time_ns() // 1000)
@@ -496,5 +508,6 @@ def load_operator_state(state_directory: Path, region_name: str) -> OperatorStat
         record.entry = record.entry.relocate(state_directory)
     _adopt_edited_config(registry)
     state = OperatorState(state_directory, select_authority(state_directory, registry), registry)
-    state.unchecked_entries = state.entries
+    state.unchecked_entries, state.saved_serial = state.entries, saved_serial
+    state.adopt_newer_ratings()
     return state

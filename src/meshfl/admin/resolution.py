@@ -1,6 +1,6 @@
 """The signed changes that end a conflict between two branches of changes."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 
 from msgspec import msgpack
@@ -25,6 +25,7 @@ from meshfl.node.changes import (
 from meshfl.protocol.directive_targets import resolve_cluster_id
 from meshfl.protocol.policy import (
     MODEL_SETTINGS,
+    TRIED_SETTINGS,
     Activate,
     Directive,
     ResolveConflict,
@@ -33,7 +34,6 @@ from meshfl.protocol.policy import (
     SetSettings,
     StartGeneration,
     find_first_epoch,
-    names_tried_setting,
 )
 from meshfl.protocol.settings import FleetSettings
 
@@ -81,7 +81,9 @@ def apply_kept_directives(
     signed: list[Directive] = []
     if applied_hash not in kept_hashes:
         common = [directives[sequence] for sequence in directives if sequence < start]
-        signed += _restore_settings(common, fleet, registry.nodes[0].config.settings)
+        discarded_names = _list_discarded_settings(state, other_chains)
+        settings = registry.nodes[0].config.settings
+        signed += _restore_settings(common, fleet, settings, discarded_names)
         signed += _restore_freezes(common, fleet)
     signed += (directives[sequence] for sequence in directives if sequence >= start)
     for directive in signed:
@@ -99,23 +101,40 @@ def repeat_generation(state: OperatorState, other_chains: Sequence[Sequence[byte
         issue_change(state, partial(PolicyChange, directive=StartGeneration(first_epoch)))
 
 
+def _list_discarded_settings(state: OperatorState, chains: Sequence[Sequence[bytes]]) -> set[str]:
+    discarded = {signed for chain in chains for signed in chain} - set(state.registry.changes)
+    changes = (open_change(signed, state.authority.verify_signature) for signed in discarded)
+    directives = (change.directive for change in changes if isinstance(change, PolicyChange))
+    return {name for item in directives if isinstance(item, SetSettings) for name, _ in item.values}
+
+
 def _restore_settings(
-    directives: Sequence[Directive], fleet: FleetInfo, settings: FleetSettings
+    directives: Sequence[Directive],
+    fleet: FleetInfo,
+    settings: FleetSettings,
+    discarded_names: Collection[str] = (),
 ) -> list[Directive]:
     """Another horizon or model stays, since the former would replace all models once more."""
     expected = {name: getattr(settings, name, v) for name, v in fleet.changed_settings.items()}
     for directive in (item for item in directives if isinstance(item, SetSettings)):
-        # The fleet may have refused a directive that needs a trial.
-        may_be_refused = names_tried_setting(directive)
-        for name, value in directive.values:
-            if not (may_be_refused and expected.get(name) == fleet.changed_settings.get(name)):
-                expected[name] = value
+        # The fleet refuses a directive as a whole. A tried setting then has its former value,
+        # although the discarded branch has not set it.
+        is_refused = any(
+            value != expected.get(name) == fleet.changed_settings.get(name)
+            for name, value in directive.values
+            if name in TRIED_SETTINGS and name not in discarded_names
+        )
+        if not is_refused:
+            expected.update(directive.values)
     values = tuple(
         (name, expected[name])
         for name, value in fleet.changed_settings.items()
         if value != expected[name] and name not in MODEL_SETTINGS
     )
-    return [SetSettings(values)] if values else []
+    # A refusal of the tried settings must not affect the others.
+    tried_values = tuple(pair for pair in values if pair[0] in TRIED_SETTINGS)
+    other_values = tuple(pair for pair in values if pair not in tried_values)
+    return [SetSettings(part) for part in (other_values, tried_values) if part]
 
 
 def _restore_freezes(directives: Sequence[Directive], fleet: FleetInfo) -> list[Directive]:

@@ -164,7 +164,7 @@ def run_rate(
 
     with (
         open_ratings(path) as ratings_kw,
-        open_regional_changes(state, urls or (), publishes=False) as changes,
+        open_regional_changes(state, urls or (), publishes=False, is_local=not urls) as changes,
     ):
         groups, paths = changes.group_devices(list(ratings_kw)), []
         for name, operator in changes.open_regions(groups).items():
