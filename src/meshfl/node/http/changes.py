@@ -16,7 +16,7 @@ from meshfl.node.assembly import Node
 from meshfl.node.changes import open_change
 from meshfl.node.credentials import hash_certificate
 from meshfl.node.http.requests import BodyReader, build_json, decode_body, parse_query
-from meshfl.node.majority_contact import reaches_majority
+from meshfl.node.majority_contact import confirm_majority, reaches_majority
 
 
 class ChangeQuery(Struct):
@@ -76,7 +76,7 @@ class ChangeHandlers:
 
     async def _store_changes(self, signed_changes: list[bytes]) -> web.Response:
         # A change may remove the link on which it has just been passed on.
-        has_conflict, is_connected = False, reaches_majority(self._node.host)
+        has_conflict, is_connected = False, await confirm_majority(self._node.driver)
         for signed_change in signed_changes:
             self._node.receive_change(signed_change)
             # Only the last one counts, since a higher term adopts the changes before it.
