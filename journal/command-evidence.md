@@ -13,7 +13,7 @@ Changes need no quorum, so a command cannot always wait for an epoch. Across a b
 | Ask for the quorum in a second request | The two requests can reach different nodes, which was the bug |
 | **The receipt says whether its node reaches a majority** | Chosen. It is local knowledge: the tree has a term, or its last wave counted over half of the voters |
 
-The flag is as old as the last wave, which on field links is up to a round interval. Before a receipt, an idle node therefore probes its own
+The flag is as old as the last wave, which on field links is up to a round interval. Before a receipt, a node there probes its own
 links in the tree. After a more distant cut it still claims contact. It keeps the change, and passes it on
 when it returns. For that reason "committed" is said only with an epoch and the chain hash in one response. A node of release 0.5.0
 omits the flag, and counts as connected.

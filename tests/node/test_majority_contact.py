@@ -1,18 +1,22 @@
 """What a node's receipt claims while its field links are idle."""
 
 import asyncio
-from itertools import count
+import shutil
+from itertools import count, pairwise
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
+from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.mesh.position import ATTACHED, ROOT
 from meshfl.node import majority_contact
+from tests.support.commands import run_command
+from tests.support.waiting import wait_until
 
-DISTANT_CUT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="docs/reference/known-issues.md"
-)
+
+class DistantCutError(AssertionError):
+    """The command has reported a publication that cannot reach the majority."""
 
 
 def confirm_majority(monkeypatch, state, responding_neighbors):
@@ -24,6 +28,7 @@ def confirm_majority(monkeypatch, state, responding_neighbors):
     device.tree = SimpleNamespace(shortfall=None, term=1, is_wave_overdue=lambda: False)
     device.get_head.return_value.roster = range(7)
     device.port = SimpleNamespace(
+        has_field_links=True,
         is_remote=lambda neighbor: True,
         call_later=lambda delay_seconds, callback: callback(),
         probe_link=probed_neighbors.add,
@@ -51,7 +56,24 @@ def test_an_idle_node_needs_a_response_to_its_probes(
     assert confirm_majority(monkeypatch, state, responding_neighbors) is expected
 
 
-@DISTANT_CUT
-def test_a_root_whose_child_has_lost_its_subtree_claims_no_majority(monkeypatch):
-    # Child 1 responds, but has lost the 3 devices below it, and does not know that yet.
-    assert not confirm_majority(monkeypatch, ROOT, {1})
+@pytest.mark.xfail(strict=True, raises=DistantCutError, reason="docs/reference/known-issues.md")
+def test_a_node_behind_a_distant_cut_claims_no_majority(create_fleet):
+    """The mesh is a path of 7 devices. The gateway is at one end, three links from the cut."""
+    fleet, device_ids = create_fleet(7, 7), [f"d{index:07}" for index in range(7)]
+    rows = "\n".join(map(",".join, [("source", "target"), *pairwise(device_ids)]))
+    (fleet.directory / "fleet/links.csv").write_text(rows)
+    shutil.rmtree(fleet.state)
+    options = "--nodes", 7, "--round-interval", 900, "--transport", "dtls", "--state", fleet.state
+    assert run_command("init", fleet.directory / "fleet", *options).exit_code == 0
+    for node in range(7):
+        fleet.start_node(node)
+    for node in range(7):
+        wait_until(lambda node=node: fleet.get_client(node).get_fleet().epoch >= 3, 180)
+    nodes = {fleet.get_device_id(node): node for node in range(7)}
+    gateway = fleet.get_client(nodes[device_ids[0]])
+    wait_until(lambda: gateway.get_changes(limit=0).reaches_majority)
+    names = [f"node-{nodes[device_ids[3]]}"]
+    fleet.send_command(nodes[device_ids[2]], BlockPeers(names, names))
+    options = "--state", fleet.state, "--url", gateway.url
+    if "Published" in run_command("link", "add", *device_ids[4::2], *options).output:
+        raise DistantCutError

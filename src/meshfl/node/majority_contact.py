@@ -3,11 +3,11 @@
 import asyncio
 from functools import partial
 
-from meshfl.device.device import Device
 from meshfl.host.host import Host
 from meshfl.mesh.majority import has_majority
-from meshfl.mesh.position import ATTACHED, ROOT
+from meshfl.mesh.position import ATTACHED, ROOT, Position
 from meshfl.node.driver import HostDriver
+from meshfl.protocol.effects import Port
 
 # A packet this recent proves a link, so the pages of one upload share a probe.
 MAX_SILENCE_SECONDS = 1.0
@@ -28,25 +28,29 @@ async def confirm_majority(driver: HostDriver) -> bool:
     """
     if (device := driver.host.find_current_device()) is None or not reaches_majority(driver.host):
         return False
-    if (monitor := device.waves.monitor) is None or not monitor.is_paused():
+    if not device.port.has_field_links:
         return True
     start_time, position = driver.get_time(), device.waves.position
-    min_receive_time = start_time - MAX_SILENCE_SECONDS
-    if _has_heard_majority(device, min_receive_time):
+    min_receive_time, roster_size = start_time - MAX_SILENCE_SECONDS, len(device.get_head().roster)
+    is_confirmed = partial(
+        _has_heard_majority, device.port, position, roster_size, min_receive_time
+    )
+    if is_confirmed():
         return True
     for neighbor in position.children if position.state == ROOT else [position.parent]:
         device.port.call_later(0, partial(device.port.probe_link, neighbor))
     driver.schedule_slice()
     while driver.get_time() < start_time + PROBE_TIMEOUT_SECONDS:
         await asyncio.sleep(POLL_SECONDS)
-        if _has_heard_majority(device, min_receive_time):
+        if is_confirmed():
             return reaches_majority(driver.host)
     return False
 
 
-def _has_heard_majority(device: Device, min_receive_time: float) -> bool:
+def _has_heard_majority(
+    port: Port, position: Position, roster_size: int, min_receive_time: float
+) -> bool:
     """Return whether it has heard its parent or, as the root, subtrees with most of the roster."""
-    port, position = device.port, device.waves.position
 
     def has_heard(neighbor: int) -> bool:
         if not port.is_remote(neighbor):
@@ -56,4 +60,4 @@ def _has_heard_majority(device: Device, min_receive_time: float) -> bool:
     if position.state != ROOT:
         return position.state == ATTACHED and has_heard(position.parent)
     counts = (reply.device_count for child, reply in position.children.items() if has_heard(child))
-    return 2 * (1 + sum(counts)) > len(device.get_head().roster)
+    return 2 * (1 + sum(counts)) > roster_size
