@@ -190,6 +190,33 @@ def test_a_change_waits_for_the_outcome_of_a_running_trial(profile, trial_second
     check_promises(simulation)
 
 
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_a_change_waits_for_the_slow_trials_of_one_cluster(monkeypatch, profile, is_failing):
+    groups, future = compute_signature_pool(), Future()
+
+    def compute_signatures(_, devices):
+        return [groups[device >= 48][device] for device in devices]
+
+    monkeypatch.setattr(LightWorkload, "compute_signatures", compute_signatures)
+    with start_simulation(LightFleet(60, 5, 1, round_interval_seconds=100), profile) as simulation:
+        simulation.run_for(1000)
+        assert len(list_served_clusters(simulation)) == 2
+        set_trial(simulation, [4], lambda _: future)
+        simulation.issue_directive(0, NEW_MODEL)
+        simulation.run_for(95)
+        assert get_newest_epoch(simulation).record.policy.change_count == 0
+        if is_failing:
+            future.set_exception(InputError("timeout"))
+            simulation.run_for(100)
+        else:
+            # A trial that never ends delays the fleet only until its timeout.
+            simulation.run_for(500)
+        policy = get_newest_epoch(simulation).record.policy
+        assert (policy.change_count, bool(policy.refusal)) == (1, is_failing)
+    check_promises(simulation)
+
+
 def start_child_trial(monkeypatch, directory, statement):
     """Start the trial of a model whose module runs `statement`."""
     monkeypatch.syspath_prepend(directory)
@@ -221,7 +248,7 @@ def test_a_model_that_ends_its_process_fails_its_trial(monkeypatch, tmp_path, st
 
 
 def test_a_model_that_never_returns_fails_its_trial(monkeypatch, tmp_path):
-    monkeypatch.setattr(trial_process, "MIN_TIMEOUT_SECONDS", 2)
+    monkeypatch.setattr("meshfl.protocol.policy.MIN_TRIAL_TIMEOUT_SECONDS", 2)
     with pytest.raises(InputError, match="did not finish a trial round in 2 s"):
         start_child_trial(monkeypatch, tmp_path, "while True: pass").result()
 

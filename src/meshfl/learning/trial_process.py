@@ -21,11 +21,9 @@ import msgspec
 from meshfl.errors import InputError
 from meshfl.learning.registry import BUILT_IN_MODELS
 from meshfl.learning.trial import run_trial
+from meshfl.protocol.policy import compute_trial_timeout
 from meshfl.protocol.settings import FleetSettings
 
-# Rounds wait for the trial. Its timeout is one round interval, within these bounds.
-MIN_TIMEOUT_SECONDS = 60.0
-MAX_TIMEOUT_SECONDS = 900.0
 # In UTF-8, this fits the buffer of a pipe, which the node reads only after the child's exit.
 _MAX_MESSAGE_LENGTH = 1000
 
@@ -40,9 +38,7 @@ def start_trial(settings: FleetSettings) -> Future[Callable[[], None] | None] | 
         run_trial(settings)
         return None
     future: Future[Callable[[], None] | None] = Future()
-    timeout_seconds = min(
-        max(settings.round_interval_seconds, MIN_TIMEOUT_SECONDS), MAX_TIMEOUT_SECONDS
-    )
+    timeout_seconds = compute_trial_timeout(settings.round_interval_seconds)
 
     def await_child() -> None:
         try:

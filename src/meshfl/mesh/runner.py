@@ -173,6 +173,10 @@ class WaveRunner:
         awaits_writes = self.get_head().hash == self._slow_head_hash
         self._waves.flush_wave(Flush(self._waves.wave_id, is_probe, awaits_writes))
 
+    def is_flushed(self) -> bool:
+        """Return whether the newest wave has reached its timeout."""
+        return self._is_flushed
+
     def await_slow_writes(self) -> bool:
         """Call after a wave without a quorum. Return whether its flush may have abandoned writes.
 

@@ -17,6 +17,9 @@ from meshfl.protocol.settings import FleetSettings
 MODEL_SETTINGS = ("horizon", "model")
 # A node may be unable to run these, so the fleet tries a change of one before it takes effect.
 TRIED_SETTINGS = frozenset((*MODEL_SETTINGS, "holidays"))
+# Rounds wait for such a trial. Its timeout is one round interval, within these bounds.
+MIN_TRIAL_TIMEOUT_SECONDS = 60.0
+MAX_TRIAL_TIMEOUT_SECONDS = 900.0
 FROZEN_REFUSAL = (
     "another horizon or model would replace frozen models; run `meshfl fleet resume` first"
 )
@@ -305,6 +308,10 @@ def select_trial_settings(current: Policy, planned: Policy) -> SettingValues:
     """Return the settings of `planned` if nodes must try them, or else none."""
     changed = set(planned.settings) - set(current.settings)
     return planned.settings if TRIED_SETTINGS & dict(changed).keys() else ()
+
+
+def compute_trial_timeout(round_interval_seconds: float) -> float:
+    return min(max(round_interval_seconds, MIN_TRIAL_TIMEOUT_SECONDS), MAX_TRIAL_TIMEOUT_SECONDS)
 
 
 def find_exceeded_limits(values: Mapping[str, Any]) -> dict[str, int]:
