@@ -95,6 +95,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The tree on imperfect radio](imperfect-radio.md)
 - [Planning on surveyed links](surveyed-links.md)
 - [Measuring links without a survey](measured-links.md)
+- [The test of the radio budget](radio-budget-test.md)
 - [Radio targets: further designs for bytes, cold starts and slow disks](radio-targets.md)
 - [One rule for contact on field links](neighbor-contact.md)
 - [Imperfect links in the simulator, and the bytes that they revealed](radio-bytes.md)
