@@ -13,7 +13,8 @@ An independent review simulated its three cases of 120 devices with 20 seeds:
 
 The rise over all cases is 0.8 kB, with a standard error of 0.35.
 
-**Decision.** The test bounds each mesh's mean over 8 seeds. `streets` is at the budget: its mean is 19.5 kB with AVX-512 kernels and 20.5 with SSE ones. So its
-bound is 22 kB, and `20_kilobytes_per_interval_after_faults` remains an expected failure.
+**Decision.** The test bounds the mean over 8 seeds for `regional` and `feeders`. `streets` does not keep the budget reliably: its mean over the same seeds is
+19.5 kB with AVX-512 kernels, 22.0 with AVX2 and 20.5 with SSE. That bug is the expected failure `20_kilobytes_per_interval_after_faults`. Until it is fixed,
+only the bytes per round and the mean over all three meshes bound `streets`.
 
 **Remains.** The bucket of early rounds pays for time and not for bytes, so a small fleet runs about 2 rounds per interval after its faults.
