@@ -27,9 +27,8 @@ from benchmarks.radio_field.cases import Case
 from benchmarks.radio_field.meshes import MESHES, create_fleet
 from benchmarks.radio_field.metrics import SAMPLE_SECONDS, FieldMetrics
 from benchmarks.radio_field.run import create_simulation
+from benchmarks.radio_field.trace import classify_device
 from meshfl.checker.verify import verify_entries
-from meshfl.device.tasks.base import CATCHING_UP
-from meshfl.mesh.position import ATTACHED, ROOT
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.history import Serve, WaveEnd
 from meshfl.simulator.radio import Radios
@@ -141,24 +140,6 @@ class WaveTracer:
             f"down {format_path(request_times)}; {cause} {times[0] - request_times[-1]:.1f} s; "
             f"up {format_path(times)}"
         )
-
-
-def classify_device(device, radios, now, wave_id):
-    """Return the first state that applies. `receiving` includes all use of the radio."""
-    waves, index = device.waves, device.port.index
-    if radios._processor_idle_times.get(index, 0) > now:
-        return "computing"
-    if radios._radio_idle_times.get(index, 0) > now:
-        return "receiving"
-    if waves.position.state not in (ATTACHED, ROOT):
-        return "parent"
-    if not waves.is_open:
-        return "other replies" if waves.wave_id == wave_id else "request"
-    if waves.is_own_answer_pending:
-        if waves.content.state is CATCHING_UP:
-            return "record or model"
-        return "disk" if waves.content.get_write_wait_seconds() else "neighbors"
-    return "children" if waves.pending else "repair"
 
 
 def format_path(times):
