@@ -184,3 +184,11 @@ The protocol with those two has not run on 1,000 machines. P1 to P4 held in thes
 
 The simulated gaps are the worst of seeds 1 to 3 of `verification/long_run.py --devices 400000 --nodes 1000 --link-profile datacenter`.
 There, a restarted device served after 2 rounds at p99 and 3 at most, in about 480,000 restarts a run.
+
+## The open questions for release 0.6.0
+
+Written before the runs. 32 cores cannot lose power, and their paths cross about 5 nodes.
+
+1. Do the promises hold on 1,000 machines with 400,000 devices, under churn, freezes, cuts, power loss and blank disks during the first count? They never have at that size, and 500 is the most that passed.
+2. Why does the next version after a blackout take 160 s with 4,000,000 devices? One machine lacks the memory and the cores for that fleet, so 40 machines trace it.
+3. What do this release's changes gain on those 40 machines, where each node has its own core?

@@ -1,13 +1,15 @@
 """Prints the rounds, recoveries and requests of one run of run_machine.py, then its report.
 
 The report evaluates the accuracy gate and verifies the histories. Exits 1 if that fails, a node
-failed or has no results, or a cluster saved nothing in the period after a fault's start or end.
+failed or has no results, an audit fails, or a cluster saved nothing in the period after a fault's
+start or end.
 Each region is measured by itself. Times are those of the worst region; counts are sums.
 """
 
 import argparse
 import json
 import lzma
+import os
 import subprocess
 import sys
 from collections import Counter, defaultdict
@@ -19,11 +21,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from benchmarks.many_machines import gaps
-from benchmarks.many_machines.schedule import Fault
+from benchmarks.many_machines import audits, gaps
+from benchmarks.many_machines.schedule import POWER_LOSS_SHARES, RECOVERY_SECONDS, Fault
 from benchmarks.time_breakdown import phases
 from meshfl.checker.files import read_history
-from meshfl.protocol.history import Entry
+from meshfl.protocol.history import Entry, Provision
 from meshfl.protocol.records import HOLDER_COUNT
 
 
@@ -33,18 +35,24 @@ class NodeHistory(NamedTuple):
     # For each fault, the node's members by cluster at its start.
     member_counts: list[Counter]
     trace: phases.NodeTrace
+    device_ids: set[str]
+    commit_counts: Counter
+
+
+def read_side_file(archive_path, suffix):
+    return lzma.decompress(archive_path.with_suffix(suffix).read_bytes())
 
 
 def read_archive(fault_times, path):
-    def read_side_file(suffix):
-        return lzma.decompress(path.with_suffix(suffix).read_bytes())
-
-    entries = msgspec.json.Decoder(Entry).decode_lines(read_side_file(".milestones"))
+    entries = msgspec.json.Decoder(Entry).decode_lines(read_side_file(path, ".milestones"))
+    history = list(read_history(path))
     return NodeHistory(
         entries[0].event.get_region().name,
         [entry for entry in entries if isinstance(entry.event, gaps.MILESTONE_TYPES)],
-        gaps.count_members(read_history(path), fault_times),
-        phases.NodeTrace(read_side_file(".trace").decode(), entries),
+        gaps.count_members(history, fault_times),
+        phases.NodeTrace(read_side_file(path, ".trace").decode(), entries),
+        {name for e in history if isinstance(e.event, Provision) for name in e.event.device_ids},
+        audits.count_commits(history),
     )
 
 
@@ -96,7 +104,9 @@ class RegionRun:
         majority_ids = gaps.list_majority_clusters(
             member_counts, self._node_links, fault.nodes, HOLDER_COUNT
         )
-        result = self.timeline.measure_fault(fault, majority_ids)
+        is_power_loss = fault.kind in POWER_LOSS_SHARES
+        recovery_seconds = self._logs[0]["restart_seconds"] if is_power_loss else RECOVERY_SECONDS
+        result = self.timeline.measure_fault(fault, majority_ids, recovery_seconds)
         proposer_row = self._rows[int(result.pop("proposers")[0].removeprefix("node-"))]
         if not majority_ids:
             del result["after_start"]
@@ -107,11 +117,23 @@ class RegionRun:
         }
 
 
+def audit_region(histories, logs):
+    milestones = [entry for history in histories.values() for entry in history.milestones]
+    device_nodes = {name: node for node, h in histories.items() for name in h.device_ids}
+    commit_counts = Counter()
+    for history in histories.values():
+        commit_counts.update(history.commit_counts)
+    return [
+        audits.audit_member_counts(milestones, commit_counts, len(device_nodes)),
+        audits.audit_disks(milestones, device_nodes, {node: logs[node] for node in histories}),
+    ]
+
+
 def print_gaps(archive_paths, logs):
-    """Return whether every cluster that could save after a fault did."""
+    """Return whether the audits passed, and every cluster that could save after a fault did."""
     first_log = next(iter(logs.values()))
     fault_times = [fault["period"][1] for fault in first_log["faults"]]
-    with ProcessPoolExecutor() as pool:
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         histories = pool.map(partial(read_archive, fault_times), archive_paths.values())
         groups = defaultdict(dict)
         for node, history in zip(archive_paths, histories, strict=True):
@@ -124,11 +146,15 @@ def print_gaps(archive_paths, logs):
     traces = max(trace_groups, key=phases.get_serve_time)
     print(phases.format_table(traces, first_log["churn_end_time"]), flush=True)
     has_recovered = True
+    for result in (result for group in groups.values() for result in audit_region(group, logs)):
+        print(json.dumps(result), flush=True)
+        has_recovered &= not result["error_count"]
     for index in range(len(fault_times)):
         result = merge_regions([region.measure_fault(index) for region in regions])
         print(json.dumps(result), flush=True)
-        # Each fault leaves most of the fleet connected.
-        has_recovered &= result["paused_region_count"] < len(regions)
+        # Every other fault leaves most of the fleet connected.
+        is_blackout = first_log["faults"][index]["period"][0] == "blackout"
+        has_recovered &= is_blackout or result["paused_region_count"] < len(regions)
         for name in result.keys() & {"after_start", "after_end"}:
             has_recovered &= bool(np.isfinite(result[name]["seconds"]))
     return has_recovered
@@ -138,6 +164,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directory", type=Path, help="as given to prepare.sh")
     parser.add_argument("results", type=Path, nargs="+", help="searched for the machines' outputs")
+    parser.add_argument("--no-report", action="store_true", help="omit it and its checks")
     arguments = parser.parse_args()
     run_directory = arguments.run_directory
     pattern = f"{run_directory.name}/node-*.xz"
@@ -145,14 +172,15 @@ def main():
     paths = dict(sorted((int(path.stem.removeprefix("node-")), path) for path in found))
     if not paths:
         parser.error(f"no file matches {pattern}")
-    logs = {node: json.loads(path.with_suffix(".json").read_text()) for node, path in paths.items()}
+    logs = {node: json.loads(read_side_file(path, ".log")) for node, path in paths.items()}
     summary = summarize_logs(list(logs.values()))
     summary["max_archive_bytes"] = max(path.stat().st_size for path in paths.values())
     print(json.dumps(summary), flush=True)
     has_recovered = print_gaps(paths, logs)
     command = [sys.executable, "-m", "meshfl", "report", run_directory / "fleet", *paths.values()]
     command += ["--time-to-model", "--report", run_directory / "report.json"]
-    has_failed = subprocess.run(command).returncode or not has_recovered
+    has_failed = not arguments.no_report and subprocess.run(command).returncode
+    has_failed = has_failed or not has_recovered
     sys.exit(int(bool(has_failed or summary["failed_node_count"] or summary["missing_node_count"])))
 
 

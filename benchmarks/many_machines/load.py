@@ -1,6 +1,7 @@
 """One machine's share of a Zipf-distributed load of forecasts and posted readings."""
 
 import json
+import os
 import time
 import urllib.request
 from collections import Counter
@@ -31,12 +32,24 @@ def call_api(path, body=None, api_url=API_URL):
 
 
 class LoadGenerator(Thread):
-    """Sends requests at Poisson times, in proportion to 1 / a device's rank in the fleet."""
+    """Sends requests at Poisson times, in proportion to 1 / a device's rank in the fleet.
+
+    It appends each acknowledged reading to `readings_path`, as a JSON line.
+    """
 
     def __init__(
-        self, node_index, node_count, seed, api_url=API_URL, mean_rate=REQUESTS_PER_MACHINE_SECOND
+        self,
+        node_index,
+        node_count,
+        seed,
+        api_url=API_URL,
+        mean_rate=REQUESTS_PER_MACHINE_SECOND,
+        readings_path=os.devnull,
     ):
         super().__init__(daemon=True)
+        self._readings_path = readings_path
+        # By device and timestamp, so that concurrent posts do not correct each other.
+        self._posted_loads = {}
         self._api_url, self._mean_rate = api_url, mean_rate
         self.should_stop = Event()
         self._node_count = node_count
@@ -44,21 +57,26 @@ class LoadGenerator(Thread):
         self._random = Random(f"{seed}/{node_index}")
         self._outcomes = []
 
+    def list_device_ids(self):
+        return [
+            device["device_id"] for device in self._send_request("devices", "/v1/devices") or ()
+        ]
+
     def run(self):
-        devices = None
-        while not devices:
+        device_ids = None
+        while not device_ids:
             if self.should_stop.wait(2):
                 return
-            devices = self._send_request("devices", "/v1/devices")
-        device_count = len(devices) * self._node_count
+            device_ids = self.list_device_ids()
+        device_count = len(device_ids) * self._node_count
         ranks = range(self._first_rank, device_count + 1, self._node_count)
         weights = list(accumulate(1 / rank for rank in ranks))
         share = weights[-1] / (log(device_count) + EULER_CONSTANT)
         rate = share * self._node_count * self._mean_rate
         pool = ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS)
         while not self.should_stop.wait(self._random.expovariate(rate)):
-            [device] = self._random.choices(devices, cum_weights=weights)
-            pool.submit(self._use_device, device["device_id"], self._random.random() < POST_SHARE)
+            [device_id] = self._random.choices(device_ids, cum_weights=weights)
+            pool.submit(self._use_device, device_id, self._random.random() < POST_SHARE)
         pool.shutdown(wait=False, cancel_futures=True)
 
     def summarize_requests(self):
@@ -74,8 +92,11 @@ class LoadGenerator(Thread):
         if forecast and is_posting:
             timestamp = datetime.fromisoformat(forecast["origin"]) + timedelta(minutes=15)
             load_kw = forecast["load_kw"][0] * self._random.gauss(1, 0.1)
+            load_kw = self._posted_loads.setdefault((device_id, timestamp), load_kw)
             reading = {"timestamp": timestamp.isoformat(), "load_kw": load_kw}
-            self._send_request("post", f"/v1/devices/{device_id}/readings", [reading])
+            if self._send_request("post", f"/v1/devices/{device_id}/readings", [reading]):
+                with open(self._readings_path, "a") as file:
+                    file.write(json.dumps([device_id, timestamp.timestamp(), load_kw]) + "\n")
 
     def _send_request(self, operation, path, body=None):
         start_time, status, response = time.monotonic(), 200, None

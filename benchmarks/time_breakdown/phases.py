@@ -24,11 +24,14 @@ SHARE_NAMES = ("protocol", "learning", "io", "core", "disk", "request", "replies
 
 
 class NodeTrace:
-    """The cumulative values of one node's first process."""
+    """The cumulative values of one node's processes."""
 
     def __init__(self, text, entries):
-        lines = text.split(",".join(COLUMNS))[1].splitlines()[1:]
-        self._rows = dict(zip(COLUMNS, np.loadtxt(lines, delimiter=",").cumsum(0).T, strict=True))
+        parts = text.split(",".join(COLUMNS))[1:]
+        parts = [np.loadtxt(part.splitlines(), delimiter=",", ndmin=2) for part in parts]
+        self._rows = dict(zip(COLUMNS, np.concatenate(parts).cumsum(0).T, strict=True))
+        # The first row of each process has the Unix time.
+        self._rows["time"] = np.concatenate([part[:, 0].cumsum() for part in parts])
         for name in TIME_COLUMNS:
             self._rows[name] *= TICK_SECONDS
         self.start_time, self.end_time = self._rows["time"][[0, -1]]
