@@ -10,3 +10,5 @@
 
 **Cost.** A change of unit is missed if the wind in km/h averages under 4.8 m/s, so the earlier detection rates of the wind no longer hold. A sudden, lasting gale is
 still taken for one. Both have an expected failure.
+
+[Comparing issues](gale-taken-for-unit-change.md) later removed both costs wherever two issues overlap.

@@ -6,6 +6,7 @@ import pytest
 from meshfl.learning.stages import run_stages
 from meshfl.learning.weather import outcomes
 from meshfl.learning.weather.correction import correct_loads
+from meshfl.learning.weather.grid import Drivers, build_grid
 from meshfl.learning.weather.unit_changes import remove_former_units
 from meshfl.learning.weather.zone_weather import ZoneWeather
 from meshfl.readings.series import SeriesBatch
@@ -147,7 +148,7 @@ def test_a_short_issue_in_another_unit_is_ignored(is_converted, hour_count):
     assert correct_forecast(values, 100 - 5 * row)[1] == outcomes.UNIT_CHANGE
 
 
-GALE_MARK = pytest.mark.xfail(strict=True, reason="a sudden, lasting gale resembles km/h")
+GALE_MARK = pytest.mark.xfail(strict=True, reason="without common hours, a gale resembles km/h")
 
 
 @pytest.mark.parametrize(
@@ -164,3 +165,43 @@ def test_a_light_wind_whose_unit_has_changed_is_ignored():
     row = build_weather()[2] / 2
     values = build_single_variable(2, np.where(IS_FUTURE, 3.6 * row, row))
     assert correct_forecast(values, 100 - 5 * row.clip(3))[1] == outcomes.UNIT_CHANGE
+
+
+def build_forecast(hour, row):
+    """Return an issue of the wind for the 48 hours from `hour`."""
+    codes = encode_rows(build_single_variable(2, row)[:, hour : hour + 48])
+    return Issue("", (FIRST_HOUR + hour) * 3600, FIRST_HOUR + hour, codes)
+
+
+def read_regular_issues(earlier_row, newest_row):
+    """Return the drivers of an issue every 6 hours. Only the newest issue has `newest_row`."""
+    *earlier_hours, newest_hour = range(0, ORIGIN, 6)
+    issues = [build_forecast(hour, earlier_row) for hour in earlier_hours]
+    weather = ZoneWeather([*issues, build_forecast(newest_hour, newest_row)])
+    batch = SeriesBatch(np.zeros((1, ORIGIN + 1), np.float32), FIRST_HOUR, 3600, "UTC")
+    return build_grid(batch, ORIGIN, HORIZON).build_drivers(weather)
+
+
+# The newest issue starts 5 hours before the origin.
+@pytest.mark.parametrize("onset_hour", [-20, -11, -5, 1, 6])
+@pytest.mark.parametrize("earlier_delay_hours", [0, 4])
+def test_a_sudden_gale_in_regular_issues_is_no_change_of_unit(onset_hour, earlier_delay_hours):
+    rows = (
+        np.where(ORIGIN + onset_hour + delay <= HOURS, 20, 5) for delay in (earlier_delay_hours, 0)
+    )
+    drivers = read_regular_issues(*rows)
+    assert isinstance(drivers, Drivers) and not drivers.has_unit_change
+
+
+def test_a_sudden_gale_within_the_first_forecast_is_no_change_of_unit():
+    row = np.where(HOURS > ORIGIN + 3, 20, build_weather()[2])
+    assert correct_forecast(build_single_variable(2, row), 100 - 5 * row)[1] == USED
+
+
+@pytest.mark.parametrize("factors", [(1, 3.6), (3.6, 1)])
+@pytest.mark.parametrize(
+    "scales", [0.5, np.interp(np.abs(HOURS - ORIGIN + 5), [2, 12], [0.1, 1])], ids=["light", "calm"]
+)
+def test_regular_issues_show_a_change_of_unit_in_a_weak_wind(scales, factors):
+    row = scales * build_weather()[2]
+    assert read_regular_issues(*(factor * row for factor in factors)) == outcomes.UNIT_CHANGE

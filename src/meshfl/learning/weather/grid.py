@@ -5,6 +5,7 @@ days. An *anomaly* is a value minus its mean at that time on earlier days of the
 """
 
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -94,8 +95,10 @@ class Grid:
         edges = ((self.origin_step + 1) * self.step_seconds + offsets) / HOUR_SECONDS
         # A short horizon may end within a gap, which a later value closes.
         hours = range(int(edges[0]), int(edges[-1]) + MAX_INTERPOLATED_HOURS)
-        values = weather.read_hours(self.origin_step * self.step_seconds, hours)
-        has_unit_change = remove_former_units(values)
+        origin_time = self.origin_step * self.step_seconds
+        values = weather.read_hours(origin_time, hours)
+        read_issue_rows = partial(weather.read_issue_rows, origin_time, hours)
+        has_unit_change = remove_former_units(values, read_issue_rows)
         _interpolate_gaps(values)
         past_hour_count = int(edges[self.past_count]) - hours.start
         past, future = np.split(values == values, [past_hour_count], 1)

@@ -1,12 +1,19 @@
 """Removes the values that precede a change of unit, such as from Fahrenheit to Celsius.
 
-The device learns any unit that is used throughout. A change of unit is a jump between consecutive
-values that also separates the means before and after it. A cold spell lacks the jump, and a gust
-lacks the lasting difference. A front can have both, so the wind's higher mean must also be a gale.
+The device learns any unit that is used throughout, and a forecast has one unit. So the unit has
+changed where the means before and after an hour differ by about a conversion, and so do two issues
+on the hours that both cover. For example, a front is in both issues, and km/h only in one.
+
+Within observations, and between issues without common hours, only a jump between consecutive values
+shows the change. A front can have that too, so there the wind's higher mean must also be a gale.
 """
+
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
+
+from meshfl.learning.weather.zone_weather import IssueRows
 
 # By variable index, a slope and an offset: a value above `slope * lower + offset` is closer to the
 # conversion of `lower` than to `lower`. The conversions are 1.8 * C + 32, and 3.6 * m/s.
@@ -18,10 +25,17 @@ _MIN_JUMPS = {0: 10.0, 2: 0.0}
 _MIN_LATER_VALUE_COUNTS = {0: 2, 2: 12}
 # For the higher of the two means. The wind's is the lower limit of Beaufort force 8, in m/s.
 _MIN_HIGHER_MEANS = {0: -np.inf, 2: 17.2}
+# Over a shorter span, two issues can differ in the time of a front.
+_MIN_COMMON_SPAN_HOURS = 12
 
 
-def remove_former_units(values: NDArray[np.float64]) -> bool:
-    """Set them to NaN in `values`, [variable, hour]. Return whether there were any."""
+def remove_former_units(
+    values: NDArray[np.float64], read_issue_rows: Callable[[int], IssueRows] | None = None
+) -> bool:
+    """Set them to NaN in `values`, [variable, hour]. Return whether there were any.
+
+    `read_issue_rows` takes a variable's index. Without it, `values` are one series of observations.
+    """
     has_change = False
     for variable, min_later_count in _MIN_LATER_VALUE_COUNTS.items():
         (hours,) = np.isfinite(values[variable]).nonzero()
@@ -30,13 +44,31 @@ def remove_former_units(values: NDArray[np.float64]) -> bool:
         series, counts = values[variable, hours], np.arange(1, len(hours))
         sums = series.cumsum()
         means = sums[:-1] / counts, (sums[-1] - sums[:-1]) / counts[::-1]
-        jumps = _compare_units(variable, series[:-1], series[1:])
-        is_change = jumps * _compare_units(variable, *means) > 0
-        is_change &= np.maximum(*means) >= _MIN_HIGHER_MEANS[variable]
-        (changes,) = is_change[: len(hours) - min_later_count].nonzero()
-        if len(changes):
+        shifts = _compare_units(variable, *means)
+        if not len(changes := shifts[: len(hours) - min_later_count].nonzero()[0]):
+            continue
+        jumps = _compare_units(variable, series[changes], series[changes + 1])
+        jumps *= np.maximum(*means)[changes] >= _MIN_HIGHER_MEANS[variable]
+        if read_issue_rows:
+            hour_pairs = hours[[changes, changes + 1]]
+            _compare_issues(jumps, variable, read_issue_rows(variable), hour_pairs)
+        if len(changes := changes[jumps == shifts[changes]]):
             values[variable, : hours[changes[-1]] + 1], has_change = np.nan, True
     return has_change
+
+
+def _compare_issues(
+    jumps: NDArray[np.float64], variable: int, rows: IssueRows, hour_pairs: NDArray[np.intp]
+) -> None:
+    """Edit `jumps`, [pair], where the issues of `hour_pairs`, [earlier or later, pair], decide."""
+    is_covered = np.isfinite(rows.values)
+    earlier, later = len(is_covered) - 1 - is_covered[::-1, hour_pairs].argmax(axis=0)
+    jumps[(earlier == later) & (later >= rows.observation_count)] = 0
+    for pair in np.flatnonzero(earlier != later):
+        issues = [earlier[pair], later[pair]]
+        common_hours = np.flatnonzero(is_covered[issues].all(axis=0))
+        if len(common_hours) and np.ptp(common_hours) >= _MIN_COMMON_SPAN_HOURS:
+            jumps[pair] = _compare_units(variable, *rows.values[issues][:, common_hours].mean(1))
 
 
 def _compare_units(

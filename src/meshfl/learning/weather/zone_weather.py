@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from itertools import count
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +24,15 @@ _MISSING_BYTE = bytes([MISSING_CODE])
 _SERIALS = count()
 _MINIMUMS = np.array([[variable.minimum] for variable in VARIABLES])
 _RESOLUTIONS = np.array([[variable.resolution] for variable in VARIABLES])
+
+
+class IssueRows(NamedTuple):
+    """One variable of each issue. The last row with a value for an hour is the one in use."""
+
+    # [issue, hour], with NaN for a gap.
+    values: NDArray[np.float64]
+    # The observations precede the forecasts.
+    observation_count: int
 
 
 class ZoneWeather:
@@ -55,7 +65,17 @@ class ZoneWeather:
         forecasts = _overlay_issues(self._select_forecasts(origin_time), hours, origin_time)
         observations = _overlay_issues(self._observations, hours, origin_time)
         codes = np.where(forecasts == MISSING_CODE, observations, forecasts)
-        return np.where(codes == MISSING_CODE, np.nan, _MINIMUMS + codes * _RESOLUTIONS)
+        return _decode_values(codes, slice(None))
+
+    def read_issue_rows(self, origin_time: int, hours: range, variable: int) -> IssueRows:
+        """Return the issues that read_hours overlays."""
+        issues = [*self._observations, *self._select_forecasts(origin_time)]
+        rows = [bytearray([MISSING_CODE]) * len(hours) for _ in issues]
+        for row, issue in zip(rows, issues, strict=True):
+            known, offset = _locate_issue(issue, hours, origin_time)
+            part = issue.codes[variable][known]
+            row[offset : offset + len(part)] = part
+        return IssueRows(_decode_values(_stack_rows(rows), variable), len(self._observations))
 
     def _select_forecasts(self, origin_time: int) -> list[Issue]:
         times = origin_time - RETENTION_SECONDS, origin_time
@@ -69,15 +89,29 @@ def _overlay_issues(issues: Sequence[Issue], hours: range, origin_time: int) -> 
     """Return [variable, hour]. A later issue replaces the hours for which it has a value."""
     rows = [bytearray([MISSING_CODE]) * len(hours) for _ in VARIABLES]
     for issue in issues:
-        end_hour = hours.stop
-        if issue.observation_delay is not None:
-            end_hour = min(end_hour, (origin_time - issue.observation_delay) // HOUR_SECONDS + 1)
-        start = max(hours.start - issue.first_hour, 0)
-        stop, offset = max(end_hour - issue.first_hour, 0), issue.first_hour + start - hours.start
+        known, offset = _locate_issue(issue, hours, origin_time)
         for row, codes in zip(rows, issue.codes, strict=True):
-            part = codes[start:stop]
+            part = codes[known]
             if MISSING_CODE in part:
                 pairs = zip(part, row[offset:], strict=False)
                 part = bytes(old if new == MISSING_CODE else new for new, old in pairs)
             row[offset : offset + len(part)] = part
+    return _stack_rows(rows)
+
+
+def _locate_issue(issue: Issue, hours: range, origin_time: int) -> tuple[slice, int]:
+    """Return the codes within `hours` that are known at `origin_time`, and their index there."""
+    end_hour = hours.stop
+    if issue.observation_delay is not None:
+        end_hour = min(end_hour, (origin_time - issue.observation_delay) // HOUR_SECONDS + 1)
+    start = max(hours.start - issue.first_hour, 0)
+    return slice(start, max(end_hour - issue.first_hour, 0)), issue.first_hour + start - hours.start
+
+
+def _stack_rows(rows: Sequence[bytearray]) -> Codes:
     return np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), -1)
+
+
+def _decode_values(codes: Codes, variables: int | slice) -> NDArray[np.float64]:
+    values = _MINIMUMS[variables] + codes * _RESOLUTIONS[variables]
+    return np.where(codes == MISSING_CODE, np.nan, values)
