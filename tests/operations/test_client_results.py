@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 
 import msgspec
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from meshfl import api
@@ -254,6 +255,18 @@ def test_forecasts_are_written_as_text_and_without_pyarrow(nodes, tmp_path, monk
     assert {float(row["load_kw"]) for row in rows} == {-1}
     with pytest.raises(api.InputError, match=r"\.csv"):
         run_command(*command, tmp_path / "all.parquet")
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+def test_a_table_of_forecasts_says_why_weather_was_ignored(nodes, tmp_path, suffix):
+    reason, path = "the zone has under 7 days of past weather", tmp_path / f"all{suffix}"
+    rows = msgspec.json.decode(nodes.bodies["/0/v1/forecasts"])
+    rows[0]["weather_ignored_reason"] = reason
+    nodes.bodies["/0/v1/forecasts"] = msgspec.json.encode(rows)
+    run_command("forecast", "--all", *nodes.url_options, "--output", path)
+    table = read_rows(path) if suffix == ".csv" else pq.read_table(path).to_pylist()
+    reasons = {(row["device_id"], row["weather_ignored_reason"] or None) for row in table}
+    assert {pair for pair in reasons if pair[1]} == {(rows[0]["device_id"], reason)}
 
 
 def test_fleet_files_hold_no_formula_and_keep_their_identifiers(tmp_path):

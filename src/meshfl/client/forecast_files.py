@@ -70,4 +70,5 @@ def _build_columns(
         "weather_issue_time": repeat_values(
             f.weather_issue_time and convert_time(f.weather_issue_time) for f in forecasts
         ),
+        "weather_ignored_reason": repeat_values(f.weather_ignored_reason for f in forecasts),
     }
