@@ -17,7 +17,7 @@ fills only the missing units if any is missing.
 **Rejected.** Refusing every unknown title. Most titles are names, such as `Lastgang Werk Nord`, and must give the result of a clean file.
 
 **Open.** A title that is one unlisted noun for export, such as `Rückfluss`, cannot be told from a name. The 1,700 files of the earlier count of such
-misses were not kept, so they were not counted again. In a random order of rows, nothing shows a closing `00:00`, or which autumn hour a row is in.
+misses were not kept, so [new ones were counted](solar-export-under-unlisted-title.md). In a random order of rows, nothing shows a closing `00:00`, or which autumn hour a row is in.
 
 **Cost.** A file without a unit, and a single day with a year of two digits, now need a flag.
 

@@ -91,6 +91,46 @@ def test_a_title_that_is_a_sentence_needs_a_flag(tmp_path, title, flag, load):
     assert import_loads(tmp_path, text, flag) == [load]
 
 
+SOLAR_DAY_KW = [0] * 7 + [1, 3, 6, 8, 9, 9, 8, 6, 3, 1] + [0] * 7
+
+
+def build_days(header, loads, cell_suffix=""):
+    times = (f"2024-02-{20 + hour // 24} {hour % 24:02}:00" for hour in range(len(loads)))
+    rows = (f"{time},{kw}{cell_suffix}\n" for time, kw in zip(times, loads, strict=True))
+    return f"Time,{header}\n" + "".join(rows)
+
+
+@pytest.mark.parametrize(("offset", "shift_hours"), [("", 0), ("Z", 9)])
+@pytest.mark.parametrize(
+    ("title", "header", "cell_suffix"), [("Rückfluss\n", "kW", ""), ("", "kW,Art", ",Rückfluss")]
+)
+def test_any_title_of_solar_values_needs_a_flag(
+    tmp_path, title, header, cell_suffix, offset, shift_hours
+):
+    loads = 2 * (SOLAR_DAY_KW[shift_hours:] + SOLAR_DAY_KW[:shift_hours])
+    text = title + build_days(header, loads, cell_suffix).replace(":00,", f":00{offset},")
+    with pytest.raises(InputError, match=r"Rückfluss.*solar export.*--direction export"):
+        import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, "--direction export") == [-kw for kw in loads]
+    assert import_loads(tmp_path, text, "--direction import") == loads
+
+
+@pytest.mark.parametrize(
+    ("title", "header", "day_kw"),
+    [
+        ("Werk Nord\n", "kW", [kw + 0.5 for kw in SOLAR_DAY_KW]),
+        ("Werk Nord\n", "kW", [-2 if kw == 9 else kw for kw in SOLAR_DAY_KW]),
+        ("Street lights\n", "kW", [0 if kw else 5 for kw in SOLAR_DAY_KW]),
+        ("Werk Nord\n", "Consumption (kW)", SOLAR_DAY_KW),
+        ("Verbrauch Werk Nord\n", "kW", SOLAR_DAY_KW),
+        ("Unit: kW\n", "Value", SOLAR_DAY_KW),
+        ("", "kW", SOLAR_DAY_KW),
+    ],
+)
+def test_an_unambiguous_daily_load_needs_no_flag(tmp_path, title, header, day_kw):
+    assert import_loads(tmp_path, title + build_days(header, 2 * day_kw)) == 2 * day_kw
+
+
 @pytest.mark.xfail(strict=True, reason="an unlisted noun cannot be told from the name of a site")
 def test_a_title_with_an_unlisted_noun_for_export_needs_a_flag(tmp_path):
     with pytest.raises(InputError, match="--direction"):

@@ -34,6 +34,7 @@ from meshfl.readings.importing.refusals import (
 from meshfl.readings.importing.timestamps import is_date_like, parse_time_of_day
 
 _DIRECTION_ADVICE = "pass --direction import if positive values are load, or --direction export"
+_DEFAULT_SHEET_NAME = r"(sheet|tabelle|feuil|hoja|foglio|blad|arkusz)\d*"
 _TOPICS = (Topic.SIGN, Topic.UNIT, Topic.SCALE, Topic.CLOCK, Topic.LABEL)
 
 
@@ -55,6 +56,21 @@ def _is_unknown_sentence(line: str) -> bool:
     return has_cue(line, Topic.STATEMENT) and not has_cue(line, *_TOPICS)
 
 
+def find_unknown_title(layout: Layout, sheet_name: str) -> str:
+    """Return the free text that may name the direction of the whole table, or else ""."""
+    constants = [cells[0] for cells in layout.descriptors.values() if len(cells) == 1]
+    texts = [*layout.title_lines, sheet_name, *constants]
+    if any(has_cue(text, Topic.IMPORT) for text in texts):
+        return ""
+    return ", ".join(
+        text
+        for text in texts
+        if re.search(r"[^\W\d]", text)
+        and not (find_title_unit(text) or is_neutral_statement(text))
+        and not matches_name(text, known_names.VALID_MARK, _DEFAULT_SHEET_NAME)
+    )
+
+
 class RemarkChecker:
     """`keys` are the table's series. `zone` is that of its times, or None if it needs no check."""
 
@@ -72,6 +88,7 @@ class RemarkChecker:
         self._refusals = refusals
         self._units = {key.unit for key in keys if isinstance(key.unit, Unit)}
         self._are_subtracted = {key.channel.is_subtracted for key in keys}
+        self._has_direction = any(key.direction or key.channel.has_flag for key in keys)
         self._has_export_flag = any(k.channel.is_subtracted and k.channel.has_flag for k in keys)
         # The topics that no constant text can change.
         self._decided = {
@@ -103,6 +120,15 @@ class RemarkChecker:
             elif not names[index - 1]:
                 # This is a title beside the header.
                 self._check_line(names[index], _TOPICS)
+
+    def check_solar_title(self, title: str) -> None:
+        """Refuse the `title` of values that may be solar export, even without a cue."""
+        if not (self._decided[Topic.SIGN] or self._has_direction):
+            self._refusals.add_problem(
+                f"the file says {title[:200]!r}, and its values are 0 in every night, like solar "
+                "export",
+                self._build_advice(Topic.SIGN),
+            )
 
     def check_cover(self, lines: list[str]) -> None:
         """Refuse the `lines` of the sheets without a table. They decide nothing, even if known."""

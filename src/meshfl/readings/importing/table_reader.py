@@ -14,6 +14,7 @@ from meshfl.readings.importing.code_columns import CodeColumn, may_hold_codes
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.damaged_rows import scan_table
 from meshfl.readings.importing.headers import open_export
+from meshfl.readings.importing.idle_hours import HourlySums
 from meshfl.readings.importing.interleaved_meters import (
     check_interleaved_meters,
     list_meter_candidates,
@@ -23,7 +24,7 @@ from meshfl.readings.importing.numbers import NumberParser
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.records import EMPTY_VALUES, Clock, RawReadings, RawSeries, SeriesKey
 from meshfl.readings.importing.refusals import Refusals
-from meshfl.readings.importing.remarks import RemarkChecker
+from meshfl.readings.importing.remarks import RemarkChecker, find_unknown_title
 from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overflow
 from meshfl.readings.importing.series_keys import KeyBuilder
 from meshfl.readings.importing.timestamps import is_date_like
@@ -63,6 +64,8 @@ class TableReader:
         self._keys: dict[tuple[str, ...], list[SeriesKey]] = {}
         # The sheet's name and the footers.
         self._remarks = {export.sheet_name: None}
+        self._unknown_title = find_unknown_title(layout, export.sheet_name)
+        self._hourly_sums = HourlySums()
         self._meter_candidates = list_meter_candidates(layout)
         self._code_columns = {
             index: CodeColumn(table.names[index])
@@ -98,6 +101,8 @@ class TableReader:
         keys, zone = self._key_builder.list_load_keys(), self._times.unconfirmed_zone
         checker = RemarkChecker(layout, keys, zone, self._options, self._refusals)
         checker.check_remarks(list(self._remarks))
+        if self._hourly_sums.has_idle_nights():
+            checker.check_solar_title(self._unknown_title)
         for column in self._code_columns.values():
             column.check_cells(self._refusals)
         self._refusals.raise_problems()
@@ -149,6 +154,8 @@ class TableReader:
                         key, seconds[rows[group]], lengths[rows[group]]
                     )
         series = RawSeries(seconds[rows, None] + self._offsets, clocks[rows, None], values[rows])
+        if self._unknown_title:
+            self._hourly_sums.add_rows(series)
         is_overflow = self._offsets >= DAY_SECONDS + (layout.times.label == IntervalLabel.END)
         if is_overflow.any():
             # On a clock that does not change, the columns of a 25th hour are always padding.
