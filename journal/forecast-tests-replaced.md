@@ -67,3 +67,11 @@ All 64 expected failures concern accuracy, and each has a row in the README that
 
 1,950 forecasts of random histories, at five steps and with four models, kept the order, the signs and the bound, which rounding raised to 1.802 times a reading.
 In a sensor's second step, while that is incomplete, the first step's reading still sets the bound of most of the forecast.
+
+## A larger sample of skewed loads
+
+`test_skewed_loads_have_an_unbiased_mean[4-linear]` depended on the processor: the bias was -3.01% with AVX-512 kernels and -2.87% with those of Haswell, against a limit of 3%.
+The fixture now has 36 devices instead of 12, with the same seed and limits. The two kernels give -2.67% and -2.70%, and five other seeds -1.7% to -2.6%.
+
+That bias is real. The private model has none on these loads (-0.3% to +0.7%). With the cluster's forecast as an expert, the network's mean is 2.2% lower, and the calibration adds the same amount to both.
+Removing it needs a new calibration, which [has moved other failures before](deviations-that-end.md#the-calibration).

@@ -137,8 +137,9 @@ def test_a_correction_changes_the_next_forecast(age):
 def skewed_loads(request):
     """The served forecasts of lognormal loads, and the actual loads."""
     horizon, name = request.param
-    random = np.random.default_rng(0)
-    loads = generate_loads(12, days=60, step_seconds=3600)
+    # With fewer devices, the rounding of a processor's kernels moves the bias by over 0.1%.
+    devices, random = list(range(36)), np.random.default_rng(0)
+    loads = generate_loads(len(devices), days=60, step_seconds=3600)
     loads *= random.lognormal(0, 0.7, loads.shape)
     workload = create_workload(
         create_buffer(loads[:, :960], 3600), model=name or "linear", horizon=horizon
@@ -146,9 +147,9 @@ def skewed_loads(request):
     settings = FleetSettings(
         fleet_id="", step_seconds=3600, model=name or "linear", horizon=horizon
     )
-    forecaster = name and load_forecaster(settings, "c1", train_model(workload, range(12), 2))
+    forecaster = name and load_forecaster(settings, "c1", train_model(workload, devices, 2))
     series = SeriesBatch(loads, START_SECONDS // 3600, 3600, "UTC")
-    batch = HeldOutBatch(list(range(12)), [], series, 960, horizon).sample_origins(160)
+    batch = HeldOutBatch(devices, [], series, 960, horizon).sample_origins(160)
     return batch.forecast_served_loads(settings, forecaster), batch.get_actual_loads()
 
 
