@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import msgspec
 import numpy as np
+import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
 from meshfl.client.overloads import merge_overloads
@@ -17,7 +18,7 @@ from tests.node.test_forecast_listing import create_application
 HOURS = np.arange(28 * 96) / 4 % 24
 
 
-def list_overloads(monkeypatch, histories):
+def list_overloads(monkeypatch, histories, min_probability=0.5):
     """Each device has a rating of 100 kW, and its forecast starts at midnight."""
     ratings_kw = {str(index): 100.0 for index in range(len(histories))}
     monkeypatch.setattr(RatingsFile, "load_ratings", lambda _: ratings_kw)
@@ -27,7 +28,8 @@ def list_overloads(monkeypatch, histories):
     async def get_body():
         application = create_application(forecasting, asyncio.Semaphore(10_000))
         async with TestClient(TestServer(application)) as client:
-            return await (await client.get("/v1/overloads")).read()
+            path = f"/v1/overloads?min_probability={min_probability}"
+            return await (await client.get(path)).read()
 
     part = msgspec.json.decode(asyncio.run(get_body()), type=NodeOverloads)
     return merge_overloads([part], None).overloads
@@ -47,3 +49,13 @@ def test_an_overload_under_way_has_its_onset_at_the_first_step(monkeypatch):
     (row,) = list_overloads(monkeypatch, [loads])
     assert row.onset == row.origin + timedelta(minutes=15)
     assert row.timestamp.hour == 19
+
+
+@pytest.mark.parametrize(("newest_kw", "direction"), [(165, "import"), (-165, "export")])
+def test_an_overload_beyond_the_bound_is_listed_as_under_way(monkeypatch, newest_kw, direction):
+    usual = np.where(HOURS // 1 == 19, 40.0, 20)
+    histories = [np.append(usual[:-1], kw) for kw in (newest_kw, newest_kw / 2, 65535)]
+    (row,) = list_overloads(monkeypatch, histories, min_probability=0.1)
+    assert (row.device_id, row.direction) == ("0", direction)
+    assert row.overload_probability < 0.5 and abs(row.peak_upper_kw) < 2 * 40
+    assert row.onset == row.origin + timedelta(minutes=15)

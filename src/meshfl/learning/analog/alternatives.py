@@ -13,7 +13,7 @@ from meshfl.learning.analog.experts import Regressions, SameDays
 from meshfl.learning.analog.history import History, clip_scaled_loads
 from meshfl.learning.analog.reductions import compute_mean, fill_missing, sum_spans
 from meshfl.learning.analog.windows import Indexes
-from meshfl.learning.arrays import Floats
+from meshfl.learning.arrays import Floats, count_steps
 
 # For a deviation that ends: the usual load of all days, and that of the newest three.
 # For one that is no fault: the baseline plus the newest residual, and plus a recurring one.
@@ -85,8 +85,10 @@ def build_alternatives(
     daytime = measure_daytime(history.windows, loads, days, spreads, leads)
     # After a long gap, the usual day of a site that generates is that of another season.
     is_generating = (history.scales < 0) | (regressions.quantiles[0, :, 0] < 0)
-    recent_days = np.isfinite(days[:, -_SEASON_DAY_COUNT:]).any(2).sum(1)
-    is_known = ~is_generating | (recent_days >= _SEASON_DAY_COUNT / 2)
+    reading_counts = count_steps(np.isfinite(days[:, -_SEASON_DAY_COUNT:]))
+    is_known = ~is_generating | (count_steps(reading_counts > 0) >= _SEASON_DAY_COUNT / 2)
+    # But under half a day of readings shows no season, so the usual day is the best estimate.
+    is_known |= reading_counts.sum(1) < day_steps / 2
     profile = np.sinh(regressions.profile)[..., None]
     medians = np.concatenate(
         [usual, profile + offsets[:, None], profile + daytime.offsets[..., None]], 2

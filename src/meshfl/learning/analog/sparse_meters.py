@@ -40,11 +40,24 @@ def interpolate_sparse_rows(windows: Windows) -> Floats:
         past[row, targets] = np.interp(targets, knots, past[row, knots])
         # The change between two readings, minus that of the previous day, has no daily profile.
         later = columns[columns >= day_steps]
-        changes = np.abs(np.diff(past[row, later] - past[row, later - day_steps]))
+        changes = np.diff(past[row, later] - past[row, later - day_steps])
         if np.isfinite(changes).any():
-            limit = _CLIP_FACTOR * np.nanquantile(changes, _CLIP_LEVEL)
-            noise_kw[row] = _NOISE_FACTOR * np.nanmean(np.minimum(changes, limit))
+            limit = _CLIP_FACTOR * np.nanquantile(np.abs(changes), _CLIP_LEVEL)
+            noise_kw[row] = _NOISE_FACTOR * np.nanmean(np.minimum(np.abs(changes), limit))
+            if abs(changes[-1]) > limit:
+                _flatten_last_gap(past[row], knots[-2:], targets, changes[-1])
     return noise_kw
+
+
+def _flatten_last_gap(loads: Floats, knots: Indexes, targets: Indexes, change_kw: float) -> None:
+    """Interpolate between the last two `knots` as if the newest reading lacked `change_kw`.
+
+    No later reading confirms that change, and a ramp toward it would pass for hours of evidence.
+    """
+    earlier_kw, newest_kw = loads[knots]
+    end_kw = np.median([earlier_kw, newest_kw - change_kw, newest_kw])
+    targets = targets[targets > knots[0]]
+    loads[targets] = np.interp(targets, knots, [earlier_kw, end_kw])
 
 
 def repeat_sparse_readings(loads: Floats, day_steps: int) -> Floats:
