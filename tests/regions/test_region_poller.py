@@ -77,7 +77,6 @@ def test_a_silent_region_delays_no_other_and_each_is_polled_once_per_interval(cl
     assert poll_regions() == {}
 
 
-@pytest.mark.xfail(strict=True, reason="the route search waits for all regions of one distance")
 def test_a_silent_region_does_not_delay_the_first_poll_of_another(clock, request):
     gateway, poller = Gateway(), RegionPoller()
     request.addfinalizer(gateway.failure.set)

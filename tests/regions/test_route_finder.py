@@ -1,5 +1,7 @@
 """The search for routes, on a graph of regions without nodes."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -66,3 +68,24 @@ def test_a_minority_side_answers_only_if_no_route_leads_to_the_majority(
 ):
     finder = RouteFinder(RegionClient(set(), minority_routes=minority_routes), "a")
     assert finder.send_request("b", RegionClient.get_route)[1] == expected_route
+
+
+def test_the_search_continues_past_a_silent_region(monkeypatch):
+    query_regions, failure = routes._query_adjacent_regions, threading.Event()
+
+    def query_with_silence(client):
+        if client.route == "ab":
+            failure.wait()
+            return None
+        return query_regions(client)
+
+    monkeypatch.setattr(routes, "_query_adjacent_regions", query_with_silence)
+    finder = RouteFinder(RegionClient(set()), "a")
+    with ThreadPoolExecutor() as executor:
+        try:
+            silent = executor.submit(finder.send_request, "b", RegionClient.get_route)
+            distant = executor.submit(finder.send_request, "c", RegionClient.get_route)
+            assert distant.result(timeout=20)[1] == "adc"
+        finally:
+            failure.set()
+        assert silent.result(timeout=20)[1] == "adcb"

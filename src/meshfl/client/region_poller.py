@@ -85,7 +85,7 @@ class RegionPoller:
         start_time, result, status = time.monotonic(), None, None
         try:
             if client := poll.client:
-                # A finder would wait for the search that another region has started.
+                # A finder may have to repeat its search, which costs a request per region.
                 with suppress(NodeError):
                     result = client, _query_region(client)
             results = (finder.send_request(name, _query_region) for finder in finders)

@@ -6,10 +6,10 @@ adjacent regions, and both name "east". If ("north", "east") fails, the search t
 
 import threading
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from meshfl.client.node import MAX_FORWARDED_COUNT, NodeClient, NodeError
 from meshfl.client.schema import AbsenceLookup, BorderLookup, DeviceLookup
@@ -18,6 +18,9 @@ from meshfl.client.schema import AbsenceLookup, BorderLookup, DeviceLookup
 LOOKUP_TIMEOUT_SECONDS = 600.0
 # The requests of one command start within this time, and so repeat no failed search.
 SHARED_SEARCH_SECONDS = 1.0
+# The search continues past a region that has not answered within this time. Its routes are the
+# shortest ones as long as all regions answer sooner.
+STRAGGLER_SECONDS = 1.0
 
 Result = TypeVar("Result")
 Lookup = TypeVar("Lookup", DeviceLookup, AbsenceLookup, BorderLookup)
@@ -39,7 +42,7 @@ class RouteFinder:
     def __init__(self, gateway: NodeClient, own_region: str) -> None:
         self._gateway, self._own_region = gateway, own_region
         self._lock = threading.Lock()
-        self._restart_search()
+        self._search = _RouteSearch(gateway, own_region)
 
     def send_request(
         self, region: str, request: Callable[[NodeClient], Result]
@@ -50,52 +53,90 @@ class RouteFinder:
         """
         start_time, has_failed_route = time.monotonic(), False
         while True:
-            with self._lock:
-                while region not in self._clients and (reached := next(self._search, None)):
-                    self._clients[reached[0]] = reached[1]
-                client, search_time = self._clients.get(region), self._search_time
-            if client is not None:
+            search = self._search
+            if (client := search.find_client(region)) is not None:
                 with suppress(NodeError):
                     return client, request(client)
                 if has_failed_route:
                     return None
                 has_failed_route = True
-            elif search_time >= start_time - SHARED_SEARCH_SECONDS:
+            elif search.start_time >= start_time - SHARED_SEARCH_SECONDS:
                 return None
             with self._lock:
-                if self._search_time == search_time:
-                    self._restart_search()
+                if self._search is search:
+                    self._search = _RouteSearch(self._gateway, self._own_region)
 
-    def _restart_search(self) -> None:
+
+class _Query(NamedTuple):
+    client: NodeClient
+    straggler_time: float
+    lookup: Future[BorderLookup | None]
+
+
+class _RouteSearch:
+    """Thread-safe. It starts queries only while a caller waits, and at most one per region."""
+
+    def __init__(self, gateway: NodeClient, own_region: str) -> None:
+        self.start_time = time.monotonic()
+        self._own_region = own_region
+        self._condition = threading.Condition()
         self._clients: dict[str, NodeClient] = {}
-        self._search = _search_regions(self._gateway, self._own_region)
-        self._search_time = time.monotonic()
+        self._minority_clients: dict[str, NodeClient] = {}
+        # By region, the routes that are still to be tried, the shortest first.
+        self._candidates = {own_region: [gateway]}
+        self._queries: dict[str, _Query] = {}
 
+    def find_client(self, region: str) -> NodeClient | None:
+        """A route that ends on a minority side counts only once no other route remains."""
+        with self._condition:
+            while region not in self._clients:
+                self._start_queries()
+                if not self._queries:
+                    return self._minority_clients.get(region)
+                running = [query for query in self._queries.values() if not query.lookup.done()]
+                straggler_time = max((query.straggler_time for query in running), default=0.0)
+                if (wait_seconds := straggler_time - time.monotonic()) > 0:
+                    self._condition.wait(wait_seconds)
+                elif len(running) == len(self._queries):
+                    self._condition.wait()
+                else:
+                    self._add_candidates()
+            return self._clients[region]
 
-def _search_regions(gateway: NodeClient, own_region: str) -> Iterator[tuple[str, NodeClient]]:
-    """Yield each region that answers, with its client, the nearest first.
+    def _start_queries(self) -> None:
+        for region, routes in self._candidates.items():
+            is_open = routes and region not in self._clients and region not in self._queries
+            if is_open and len(self._queries) < MAX_FORWARDED_COUNT:
+                query = _Query(routes.pop(0), time.monotonic() + STRAGGLER_SECONDS, Future())
+                self._queries[region] = query
+                # A command exits without waiting for a silent region that it does not need.
+                threading.Thread(target=self._run_query, args=(region, query), daemon=True).start()
 
-    A route that ends on a minority side counts only once no other route to that region remains.
-    """
-    reached: set[str] = set()
-    minority_clients: dict[str, NodeClient] = {}
-    candidates = {own_region: [gateway]}
-    while candidates:
-        clients = {region: routes.pop(0) for region, routes in candidates.items()}
-        with ThreadPoolExecutor(MAX_FORWARDED_COUNT) as executor:
-            lookups = list(executor.map(_query_adjacent_regions, clients.values()))
-        for (region, client), lookup in zip(clients.items(), lookups, strict=True):
-            if lookup is None:
-                continue
-            if lookup.reaches_majority or region == own_region:
-                reached.add(region)
-                yield region, client
-            elif minority_clients.setdefault(region, client) is not client:
-                continue
-            for adjacent in lookup.regions:
-                candidates.setdefault(adjacent, []).append(client.enter_region(adjacent))
-        candidates = {r: left for r, left in candidates.items() if left and r not in reached}
-    yield from (pair for pair in minority_clients.items() if pair[0] not in reached)
+    def _run_query(self, region: str, query: _Query) -> None:
+        try:
+            lookup = _query_adjacent_regions(query.client)
+        except Exception as error:
+            with self._condition:
+                query.lookup.set_exception(error)
+                self._condition.notify_all()
+            return
+        with self._condition:
+            query.lookup.set_result(lookup)
+            if lookup and (lookup.reaches_majority or region == self._own_region):
+                self._clients[region] = query.client
+            self._condition.notify_all()
+
+    def _add_candidates(self) -> None:
+        """Extend the routes of the queries that have ended, in the order of their starts."""
+        for region in [region for region, query in self._queries.items() if query.lookup.done()]:
+            client, _, future = self._queries.pop(region)
+            if (lookup := future.result()) and (
+                region in self._clients
+                or self._minority_clients.setdefault(region, client) is client
+            ):
+                for adjacent in lookup.regions:
+                    self._candidates.setdefault(adjacent, []).append(client.enter_region(adjacent))
+        self._condition.notify_all()
 
 
 def _query_adjacent_regions(client: NodeClient) -> BorderLookup | None:
