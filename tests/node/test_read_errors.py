@@ -57,6 +57,6 @@ def test_a_revert_reads_no_page_that_a_failed_sync_has_dropped(tmp_path, monkeyp
 async def test_a_durable_post_succeeds_although_its_window_cannot_be_read(tmp_path):
     async with ReadingNode(tmp_path / "readings.sqlite") as node:
         error = CorruptStoreError("failed read")
-        node.buffer.apply_entries = Mock(side_effect=error)
+        node.buffer.apply_queued_records = Mock(side_effect=error)
         assert await node.post_readings(0, [FIRST_TIMESTAMP], [1.0]) == []
         assert node.errors.pop() is error

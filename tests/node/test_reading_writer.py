@@ -15,6 +15,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from meshfl.errors import StorageError
+from meshfl.node.storage import reading_writer
 from meshfl.node.storage.reading_migration import migrate_readings
 from meshfl.node.storage.reading_writer import ReadingWriter
 from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
@@ -582,3 +583,39 @@ async def test_migration_survives_a_crash_after_each_transaction(tmp_path):
         assert_array_equal(node.buffer.get_window(0).values, steps[-MAX_WINDOW_STEPS:])
         assert node.buffer.outlying_posts == {0: 3_786_912_000}
     assert (tmp_path / "store").stat().st_size < 8 * 2 * len(steps)
+
+
+@run_async
+async def test_late_readings_of_many_devices_delay_no_other_post(tmp_path, monkeypatch):
+    monkeypatch.setattr(reading_writer, "MAX_UPDATE_SECONDS", 0)
+    devices, timestamp = list(range(100)), FIRST_TIMESTAMP + 100 * DAY
+    async with ReadingNode(tmp_path / "readings.sqlite", len(devices)) as node:
+        buffer, resumption = node.buffer, asyncio.Event()
+        monkeypatch.setattr(reading_writer, "yield_until_idle", resumption.wait)
+        async with asyncio.timeout(20):
+            await node.post_readings(devices, [timestamp] * 100, [5.0] * 100)
+            await node.post_readings(99, [timestamp, timestamp + 900], [np.nan, 7.0])
+        assert 98 in buffer.queued_records
+        assert buffer.get_window(98).values[-1] == 5
+        np.testing.assert_equal(buffer.get_window(99).values[-2:], [np.nan, 7])
+        resumption.set()
+        while buffer.queued_records:
+            await asyncio.sleep(0)
+        assert {buffer.get_window(device, 1).values[-1] for device in devices[:99]} == {5}
+
+
+@run_async
+async def test_a_post_of_several_journal_rows_survives_a_restart(tmp_path, monkeypatch):
+    monkeypatch.setattr(reading_writer, "MIN_PENDING_READINGS", 20_000)
+    path, timestamps = tmp_path / "readings.sqlite", FIRST_TIMESTAMP + 60 * np.arange(15_000)
+    async with ReadingNode(path) as node:
+        await node.post_readings(0, timestamps, np.arange(15_000))
+        assert len(node.store.scan_prefix(b"j")) == 4
+    async with ReadingNode(path) as node:
+        assert node.log.read_readings(0)["load_kw"].tolist() == list(range(15_000))
+        await node.post_readings(0, timestamps[::2], np.zeros(7500))
+        await node.writer.wait_for_compaction()
+        assert node.store.scan_prefix(b"j") == []
+        await node.post_readings(0, timestamps[1:12_000], np.full(11_999, 2))
+        expected = [0, *[2] * 11_999, *(index * (index % 2) for index in range(12_000, 15_000))]
+        assert node.log.read_readings(0)["load_kw"].tolist() == expected

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
 from itertools import chain
 from pathlib import Path
 
@@ -18,9 +18,11 @@ from meshfl.host.host import Host
 from meshfl.learning.trial_process import start_trial
 from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.changes import (
+    Change,
     DeviceReset,
     DeviceRevocation,
     Enrollment,
+    EnrollmentBatch,
     LinkChange,
     PolicyChange,
     SingleChange,
@@ -43,6 +45,7 @@ from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.neighbor_contact import is_tree_neighbor
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.renewals import Renewals
+from meshfl.node.step_queue import StepQueue
 from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
 from meshfl.node.transport.change_driver import PeerSession, describe_conflict
 from meshfl.node.transport.selection import create_transport
@@ -80,6 +83,8 @@ class Node:
         self._change_store = ChangeStore(stores.state, self.state_writer)
         self.store_changes = self._change_store.store_changes
         self.changes = self._change_store.create_log(self.credentials, config.name)
+        # The changes that `changes` already has, and that the host has yet to apply.
+        self.change_queue = StepQueue(self.request_stop)
         specs = self._load_specs(options.config_path)
         self.device_indexes = {spec.device_id: spec.index for spec in specs}
         # The device of each index that this process has hosted.
@@ -132,6 +137,7 @@ class Node:
             self.stopped.set_exception(error) if error else self.stopped.set_result(None)
 
     def close(self) -> None:
+        self.change_queue.discard_steps()
         self.state_writer.close()
         self.readings_writer.close()
         self.host.close()
@@ -212,16 +218,24 @@ class Node:
         self.store_changes()
         self.transport.broadcast_change(signed_change)
         self.transport.apply_access_rules()
-        now = self.driver.get_time()
         if change.term > term:
-            self._follow_new_term(now)
+            self._follow_new_term(self.driver.get_time())
         # Changes of a former authority have waited for this one.
         waiting = range(count, change.sequence) if change.term == term else ()
         earlier = (open_change(self.changes.signed_changes[n], skip_verification) for n in waiting)
-        for whole_change in chain(earlier, [change]):
+        self.change_queue.add_steps(self._apply_changes(chain(earlier, [change])))
+
+    def _apply_changes(self, changes: Iterable[Change]) -> Iterator[None]:
+        """Yield only after an enrollment, so that no epoch sees a part of a revocation."""
+        for whole_change in changes:
             for single_change in split_change(whole_change, self.config.name):
-                self._apply_change(single_change, now)
-        self._update_incarnations(now)
+                self._apply_change(single_change, self.driver.get_time())
+                if isinstance(whole_change, EnrollmentBatch):
+                    self.driver.schedule_slice()
+                    yield
+                    if self.stopped.done():
+                        return
+        self._update_incarnations(self.driver.get_time())
 
     def describe_change_conflict(self) -> str | None:
         changes, policy = self.changes, self.host.newest_epoch.record.policy
@@ -309,6 +323,7 @@ class Node:
     def _follow_new_term(self, now: float) -> None:
         """Make the host match a chain that may have replaced any of the earlier changes."""
         host = self.host
+        self.change_queue.discard_steps()
         try:
             specs = {spec.index: spec for spec in self._build_specs(self._config_path)}
             for spec in specs.values():

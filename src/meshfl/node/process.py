@@ -103,6 +103,12 @@ def _has_second_round(node: Node) -> bool:
     return any(entry.head.round > 1 for entry in node.host.newest_epoch.record.clusters)
 
 
+def _get_heap_phase(node: Node) -> tuple[bool, int]:
+    """The bootstrap and a large enrollment grow the heap without garbage."""
+    is_enrolling = node.change_queue.has_pending_steps
+    return _has_second_round(node), len(node.host.specs) if is_enrolling else 0
+
+
 async def _serve(
     options: NodeOptions,
     config: NodeConfig,
@@ -153,7 +159,7 @@ async def _serve(
         tasks = [
             asyncio.create_task(serve_api(node, api_socket)),
             asyncio.create_task(node.run_maintenance()),
-            asyncio.create_task(collect_frozen_garbage(has_started)),
+            asyncio.create_task(collect_frozen_garbage(partial(_get_heap_phase, node))),
         ]
         if is_small:
             tasks.append(asyncio.create_task(trim_heap_after_work()))

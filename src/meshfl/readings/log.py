@@ -1,6 +1,6 @@
 """The layout of posted readings in a key-value store, and reads of them. It writes nothing itself.
 
-j<sequence>          journal: the entries of one request, for any devices
+j<sequence>          journal: up to MAX_ROW_ENTRIES entries of one request, for any devices
 c<slot><start>       chunk: one device's readings from `start` up to its next chunk, in time order
 readings/clock       a Unix time that the node's clock had not passed at any write
 readings/clock<slot> a ClockCorrection of one device
@@ -9,7 +9,7 @@ readings/ahead<slot> the Unix end time of the history that admitted a future rea
 Rows name a device by its *slot*, which belongs to its identifier (node.storage.reading_owners). A
 parameter `device` is a device index.
 
-A request costs one journal row, however many devices it names. The journal's content is also in
+A request costs one commit, however many devices it names. The journal's content is also in
 memory, as each device's *pending* readings. Compaction merges them into chunks, and then deletes
 the journal rows. A timestamp keeps its last load, so after a crash between those two steps,
 replaying the journal over the chunks changes nothing. A pending NaN load withdraws the earlier
@@ -37,6 +37,8 @@ Entries = NDArray[np.void]
 
 # With regular timestamps, a full chunk just fits a 4,096-byte page of the store.
 MAX_CHUNK_READINGS = 960
+# The size of a journal row, and of a run of pending readings. It bounds their temporary copies.
+MAX_ROW_ENTRIES = 4096
 # `clock_bound` lies this far after the time of its write. A smaller step back can go unnoticed.
 CLOCK_BOUND_SECONDS = 60
 # A history file that ends in the future admits posts up to this long after its end.
@@ -209,23 +211,28 @@ class ReadingLog:
     def read_backward(self, device: int, start_us: int, stop_us: int) -> Iterator[Readings]:
         """Yield the readings of a half-open time range in ascending runs, the newest run first."""
         slot = self._get_slot(device)
-        pending = self.get_pending_readings(slot)
-        if len(pending):
-            timestamps = pending["timestamp_us"]
-            pending = sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
+        pending = self._select_pending_readings(slot, start_us, stop_us)
         for chunk_start_us, chunk in self._iterate_chunks(slot, stop_us):
             # If a split is reverted between two scans, the next chunk overlaps this one.
             readings, stop_us = _clip_readings(chunk, start_us, stop_us), chunk_start_us
             if len(pending) and pending["timestamp_us"][-1] >= chunk_start_us:
                 index = pending["timestamp_us"].searchsorted(chunk_start_us)
-                readings = _merge_readings(readings, pending[index:])
+                yield from _merge_backward(readings, pending[index:])
                 pending = pending[:index]
-            if len(readings):
+            elif len(readings):
                 yield readings
             if chunk_start_us <= start_us:
                 break
-        if len(pending) and len(readings := _merge_readings(pending)):
-            yield readings
+        if len(pending):
+            yield from _merge_backward(pending[:0], pending)
+
+    def _select_pending_readings(self, slot: int, start_us: int, stop_us: int) -> Readings:
+        """Return a copy in time order. A view would keep the bytearray from growing."""
+        pending = np.frombuffer(self._pending.get(slot, b""), READING_TYPE)
+        if not len(pending):
+            return pending
+        timestamps = pending["timestamp_us"]
+        return sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
 
     def build_chunk_rows(self, slot: int, readings: Readings) -> dict[bytes, bytes]:
         """Return the rows that merge `readings`, in order of arrival, into the chunks of `slot`."""
@@ -277,6 +284,9 @@ def split_entries(entries: Entries) -> Iterator[tuple[int, bytes]]:
     if len(entries) == 1:
         yield int(entries["device"][0]), entries.tobytes()[-READING_TYPE.itemsize :]
         return
+    if len(entries) and (entries["device"] == (device := int(entries["device"][0]))).all():
+        yield device, entries.view(_OPAQUE_ENTRY_TYPE)["reading"].tobytes()
+        return
     ordered = entries.view(_OPAQUE_ENTRY_TYPE).take(np.argsort(entries["device"], kind="stable"))
     devices, starts = np.unique(ordered["device"], return_index=True)
     records = ordered["reading"].tobytes()
@@ -288,6 +298,17 @@ def split_entries(entries: Entries) -> Iterator[tuple[int, bytes]]:
 def join_readings(parts: Iterable[Readings]) -> Readings:
     # np.concatenate spends 10 microseconds on promoting the structured type.
     return np.frombuffer(b"".join([part.tobytes() for part in parts]), READING_TYPE)
+
+
+def _merge_backward(stored: Readings, pending: Readings) -> Iterator[Readings]:
+    """Yield `_merge_readings` of two ascending arrays in runs of bounded size, the newest first."""
+    while len(pending) > MAX_ROW_ENTRIES:
+        pending, newest = pending[:-MAX_ROW_ENTRIES], pending[-MAX_ROW_ENTRIES:]
+        index = stored["timestamp_us"].searchsorted(newest["timestamp_us"][0])
+        yield from _merge_backward(stored[index:], newest)
+        stored = stored[:index]
+    if len(readings := _merge_readings(stored, pending)):
+        yield readings
 
 
 def _merge_readings(*parts: Readings) -> Readings:

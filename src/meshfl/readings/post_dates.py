@@ -91,7 +91,8 @@ def build_clock_rows(
         int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
         int(limit * MICROSECONDS_PER_SECOND) + 1,
     )
-    loads = entries[~np.isnan(entries["load_kw"])]
+    is_load = ~np.isnan(entries["load_kw"])
+    loads = entries if is_load.all() else entries[is_load]
     for device, records in split_entries(loads):
         correction = log.get_clock_correction(device)
         is_file_outdated = (

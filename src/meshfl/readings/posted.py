@@ -26,17 +26,20 @@ class StepTotals(NamedTuple):
         return (self.sums / self.counts).astype(np.float32)
 
 
-def build_entries(devices: ArrayLike, timestamps: ArrayLike, loads: ArrayLike) -> Entries:
+def build_entries(
+    devices: ArrayLike, timestamps: ArrayLike, loads: ArrayLike, first_index: int = 0
+) -> Entries:
     """Return log entries for loads at Unix seconds. `devices` is one index, or one per load.
 
     A load beyond MAX_PLAUSIBLE_LOAD_KW becomes a gap. The log has no negative timestamps, so they
-    become 0, which no window uses.
+    become 0, which no window uses. An error counts the loads from `first_index`.
     """
     seconds, values = np.asarray(timestamps, np.float64), np.asarray(loads, np.float64)
     if seconds.ndim != 1 or seconds.shape != values.shape:
         raise InputError(f"got {seconds.size} timestamps for {values.size} loads")
     if not (is_valid := seconds < MAX_TIMESTAMP).all():
-        raise InputError(f"timestamp at index {is_valid.argmin()} is not before the year 2100")
+        index = first_index + is_valid.argmin()
+        raise InputError(f"timestamp at index {index} is not before the year 2100")
     entries = np.empty(len(seconds), ENTRY_TYPE)
     entries["device"] = devices
     entries["load_kw"] = np.where(np.abs(values) <= MAX_PLAUSIBLE_LOAD_KW, values, np.nan)

@@ -1,25 +1,28 @@
 """The HTTP handlers that accept readings. No response depends on a stored load."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from datetime import datetime
+from typing import TypeVar
 
+import numpy as np
 from aiohttp import web
 from msgspec import Struct
 
 from meshfl.client import schema
 from meshfl.errors import InputError
 from meshfl.node.assembly import Node
+from meshfl.node.http.json_arrays import decode_array_parts
 from meshfl.node.http.requests import (
     DEVICE_PATH,
     BodyReader,
     build_json,
-    decode_body,
+    build_unknown_device_error,
     find_device,
     get_forecasting,
 )
-from meshfl.readings.log import Entries
+from meshfl.readings.log import ENTRY_TYPE, Entries
 from meshfl.readings.posted import build_entries
 
 EXPECTED_FIELDS = '"timestamp": ISO 8601 with an offset, "load_kw": number or null'
@@ -36,6 +39,9 @@ class PostedDeviceReading(PostedReading):
     device_id: str
 
 
+Reading = TypeVar("Reading", bound=PostedReading)
+
+
 class ReadingHandlers:
     def __init__(self, node: Node) -> None:
         self._node = node
@@ -50,24 +56,22 @@ class ReadingHandlers:
     async def _post_readings(self, request: web.Request) -> web.Response:
         spec = find_device(self._node, request)
         expected = f"[{{{EXPECTED_FIELDS}}}]"
-        async with self._body_reader.read_body(request) as body:
-            entries = _build_entries(spec.index, decode_body(body, list[PostedReading], expected))
-            return await self._store_entries(entries)
+        async with self._body_reader.stream_body(request) as chunks:
+            parts = decode_array_parts(chunks, list[PostedReading], expected)
+            return await self._store_entries(await _collect_entries(parts, lambda _: spec.index))
 
     async def _post_node_readings(self, request: web.Request) -> web.Response:
-        async with self._body_reader.read_body(request) as body:
-            return await self._store_entries(self._decode_node_readings(body))
-
-    def _decode_node_readings(self, body: bytearray) -> Entries:
         expected = f'[{{"device_id": text, {EXPECTED_FIELDS}}}]'
-        readings = decode_body(body, list[PostedDeviceReading], expected)
+        async with self._body_reader.stream_body(request) as chunks:
+            parts = decode_array_parts(chunks, list[PostedDeviceReading], expected)
+            return await self._store_entries(await _collect_entries(parts, self._list_indexes))
+
+    def _list_indexes(self, readings: list[PostedDeviceReading]) -> list[int]:
         try:
-            devices = [self._node.device_indexes[reading.device_id] for reading in readings]
+            return [self._node.device_indexes[reading.device_id] for reading in readings]
         except KeyError as error:
-            raise web.HTTPNotFound(
-                text=f"{self._node.config.name} has no device {error}; nothing was stored"
-            ) from None
-        return _build_entries(devices, readings)
+            suffix = "; nothing was stored"
+            raise build_unknown_device_error(self._node, error.args[0], suffix) from None
 
     async def _store_entries(self, entries: Entries) -> web.Response:
         indexes = await get_forecasting(self._node).reading_writer.append_entries(entries)
@@ -75,14 +79,20 @@ class ReadingHandlers:
         return build_json(schema.ReadingReceipt(len(entries), indexes))
 
 
-def _build_entries(devices: int | list[int], readings: Sequence[PostedReading]) -> Entries:
-    """Callers must free `readings` before they wait: they take seven times the entries' memory."""
-    timestamps = _parse_timestamps([reading.timestamp for reading in readings])
-    loads = [math.nan if r.load_kw is None else r.load_kw for r in readings]
-    return build_entries(devices, timestamps, loads)
+async def _collect_entries(
+    parts: AsyncIterator[list[Reading]], find_indexes: Callable[[list[Reading]], int | list[int]]
+) -> Entries:
+    """Convert each part as it arrives, since readings take seven times the entries' memory."""
+    records = bytearray()
+    async for readings in parts:
+        devices, start = find_indexes(readings), len(records) // ENTRY_TYPE.itemsize
+        timestamps = _parse_timestamps([reading.timestamp for reading in readings], start)
+        loads = [math.nan if r.load_kw is None else r.load_kw for r in readings]
+        records += build_entries(devices, timestamps, loads, start).tobytes()
+    return np.frombuffer(records, ENTRY_TYPE)
 
 
-def _parse_timestamps(texts: list[str]) -> list[float]:
+def _parse_timestamps(texts: list[str], first_index: int) -> list[float]:
     """Return Unix seconds. The readings of many devices usually share one timestamp."""
     seconds: dict[str, float] = {}
     for text in dict.fromkeys(texts):
@@ -91,7 +101,7 @@ def _parse_timestamps(texts: list[str]) -> list[float]:
                 seconds[text] = instant.timestamp()
                 continue
         raise InputError(
-            f"timestamp at index {texts.index(text)} is not ISO 8601 with an offset, "
-            "like 2025-01-31T08:15+01:00"
+            f"timestamp at index {first_index + texts.index(text)} is not ISO 8601 with an "
+            "offset, like 2025-01-31T08:15+01:00"
         )
     return [seconds[text] for text in texts]

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable, Sequence
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, nullcontext
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -15,7 +15,7 @@ from meshfl.client.node import ROUTE_PARAMETER
 from meshfl.errors import InputError
 from meshfl.node.assembly import Node
 from meshfl.node.forecasting import Forecasting
-from meshfl.node.http.admission import GUARANTEED_QUEUE_LENGTH, Budget
+from meshfl.node.http.admission import GUARANTEED_QUEUE_LENGTH, Budget, build_overload_error
 from meshfl.node.request_gate import RequestGate
 from meshfl.protocol.settings import DeviceSpec
 
@@ -32,8 +32,14 @@ T = TypeVar("T")
 def find_device(node: Node, request: web.Request) -> DeviceSpec:
     device_id = request.match_info["id"]
     if device_id not in node.device_indexes:
-        raise web.HTTPNotFound(text=f"{node.config.name} has no device {device_id!r}")
+        raise build_unknown_device_error(node, device_id)
     return node.host.specs[node.device_indexes[device_id]]
+
+
+def build_unknown_device_error(node: Node, device_id: str, suffix: str = "") -> web.HTTPError:
+    if node.change_queue.has_pending_steps:
+        return build_overload_error(f"it is applying an enrollment, which may add {device_id!r}")
+    return web.HTTPNotFound(text=f"{node.config.name} has no device {device_id!r}{suffix}")
 
 
 def get_forecasting(node: Node) -> Forecasting:
@@ -77,28 +83,38 @@ class BodyReader:
     @asynccontextmanager
     async def read_body(self, request: web.Request) -> AsyncIterator[bytearray]:
         """The body counts toward the budget until the context exits."""
-        size_bytes = get_body_bound(request)
-        _check_body_size(size_bytes)
-        body, deadline = bytearray(), asyncio.get_running_loop().time() + BODY_TIMEOUT_SECONDS
-        await _extend_body(body, request, SMALL_BODY_BYTES, deadline)
-        if len(body) <= SMALL_BODY_BYTES:
+        async with self.stream_body(request) as chunks:
+            body = bytearray()
+            async for chunk in chunks:
+                body += chunk
             yield body
-            return
-        async with self._budget.reserve_capacity(size_bytes):
-            await _extend_body(body, request, MAX_BODY_BYTES, deadline)
-            _check_body_size(len(body))
+
+    @asynccontextmanager
+    async def stream_body(self, request: web.Request) -> AsyncIterator[AsyncIterator[bytes]]:
+        """Like `read_body`, for a caller that does not keep the whole body."""
+        _check_body_size(get_body_bound(request))
+        async with AsyncExitStack() as reservations:
+            yield self._read_chunks(request, reservations)
+
+    async def _read_chunks(
+        self, request: web.Request, reservations: AsyncExitStack
+    ) -> AsyncIterator[bytes]:
+        byte_count, deadline = 0, asyncio.get_running_loop().time() + BODY_TIMEOUT_SECONDS
+        while chunk := await _read_chunk(request, deadline):
+            if byte_count <= SMALL_BODY_BYTES < byte_count + len(chunk):
+                reservation = self._budget.reserve_capacity(get_body_bound(request))
+                await reservations.enter_async_context(reservation)
+            _check_body_size(byte_count := byte_count + len(chunk))
+            yield chunk
+        if byte_count > SMALL_BODY_BYTES:
             await self._request_gate.wait_for_listing_turn()
-            yield body
 
 
-async def _extend_body(
-    body: bytearray, request: web.Request, limit_bytes: int, deadline: float
-) -> None:
-    """Read until `body` is complete or exceeds `limit_bytes`."""
+async def _read_chunk(request: web.Request, deadline: float) -> bytes:
+    """Return b"" at the end of the body."""
     try:
         async with asyncio.timeout_at(deadline):
-            while len(body) <= limit_bytes and (chunk := await request.content.readany()):
-                body += chunk
+            return await request.content.readany()
     # aiohttp raises RuntimeError if the connection closed before the read.
     except (OSError, RuntimeError, HttpProcessingError, web.RequestPayloadError):
         raise InputError("the request body is incomplete") from None

@@ -1,6 +1,7 @@
 """Makes posted readings durable, applies them to the buffer, and compacts their journal."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -8,7 +9,7 @@ from functools import partial
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.node.event_loop import yield_until_idle
 from meshfl.readings.buffer import ReadingBuffer
-from meshfl.readings.log import Entries, ReadingLog, build_journal_key
+from meshfl.readings.log import MAX_ROW_ENTRIES, Entries, ReadingLog, build_journal_key
 from meshfl.readings.post_dates import build_clock_rows
 from meshfl.storage.store_writer import StoreWriter
 
@@ -20,9 +21,13 @@ MIN_PENDING_READINGS = 256
 MAX_BACKLOG_READINGS = 250_000
 # One commit of a compaction writes about 1 MB.
 DEVICES_PER_COMMIT = 256
-# Each of these blocks the event loop for about 2 ms.
+# Their chunks or their late readings block the event loop for some milliseconds.
 DEVICES_PER_SLICE = 16
-ENTRIES_PER_SLICE = 512
+# A slice that updates windows doubles up to this size while it takes less than SLICE_SECONDS.
+MAX_DEVICES_PER_SLICE = 256
+SLICE_SECONDS = 0.004
+# A request then ends. Its remaining windows follow in the background, or on their next use.
+MAX_UPDATE_SECONDS = 1.0
 
 
 class ReadingWriter:
@@ -36,8 +41,7 @@ class ReadingWriter:
         self.accepted_count = 0
         self._writer, self._log, self._buffer, self._fail_node = writer, log, buffer, fail_node
         self._next_sequence = log.journal_sequences.stop
-        # It is fair, so requests reach the windows in the order of their commits.
-        self._window_lock = asyncio.Lock()
+        self._background_update: asyncio.Task[None] | None = None
         self._compaction: asyncio.Task[None] | None = None
 
     async def append_entries(self, entries: Entries) -> list[int]:
@@ -64,11 +68,18 @@ class ReadingWriter:
             self._log, entries, self._buffer.get_history_end, self._buffer.step_seconds, now
         )
         journal_entries = self._log.build_journal_entries(entries)
-        rows = clock_rows | {build_journal_key(self._next_sequence): journal_entries.tobytes()}
-        self._next_sequence += 1
+        rows = dict(clock_rows)
+        for start in range(0, len(entries), MAX_ROW_ENTRIES):
+            row_entries = journal_entries[start : start + MAX_ROW_ENTRIES]
+            rows[build_journal_key(self._next_sequence)] = row_entries.tobytes()
+            self._next_sequence += 1
+        devices: list[int] = []
         commit = self._writer.submit_batch(rows)
+        del rows
         # Callbacks run in the order of the sequence numbers, which is the order after a restart.
-        commit.add_done_callback(partial(self._finish_commit, journal_entries, clock_rows))
+        commit.add_done_callback(
+            partial(self._finish_commit, entries, journal_entries, clock_rows, devices)
+        )
         if not await commit:
             if self._writer.is_failure_uncertain:
                 raise StorageError(
@@ -76,33 +87,57 @@ class ReadingWriter:
                     "failing; post them again"
                 )
             raise StorageError("the readings were not stored: the disk is full or failing")
-        async with self._window_lock:
-            try:
-                await self._apply_entries(entries)
-            except CorruptStoreError as error:
-                # The entries are durable, so the request must not be reported as failed.
-                self._fail_node(error)
+        try:
+            await self._update_windows(devices, time.monotonic() + MAX_UPDATE_SECONDS)
+        except CorruptStoreError as error:
+            # The entries are durable, so the request must not be reported as failed.
+            self._fail_node(error)
 
-    async def _apply_entries(self, entries: Entries) -> None:
-        entries = entries.take(entries["device"].argsort(kind="stable"))
-        while len(entries):
-            # A slice ends with a whole device, so that no window is rebuilt twice.
-            devices = entries["device"]
-            count = devices.searchsorted(devices[:ENTRIES_PER_SLICE][-1], side="right")
-            self._buffer.apply_entries(entries[:count])
-            if len(entries := entries[count:]):
+    async def _update_windows(self, devices: list[int], deadline: float = math.inf) -> None:
+        """Leave those of `devices` that remain at `deadline` to the background update."""
+        start, device_count = 0, DEVICES_PER_SLICE
+        while True:
+            start_time = time.monotonic()
+            self._buffer.apply_queued_records(devices[start : start + device_count])
+            if (start := start + device_count) >= len(devices):
+                return
+            if (now := time.monotonic()) >= deadline:
+                break
+            is_quick = now - start_time < SLICE_SECONDS
+            device_count = (
+                min(2 * device_count, MAX_DEVICES_PER_SLICE) if is_quick else DEVICES_PER_SLICE
+            )
+            await yield_until_idle()
+        if self._background_update is None:
+            self._background_update = asyncio.create_task(self._update_queued_windows())
+
+    async def _update_queued_windows(self) -> None:
+        try:
+            while devices := list(self._buffer.queued_records):
+                await self._update_windows(devices)
                 await yield_until_idle()
+        except Exception as error:
+            self._fail_node(error)
+        self._background_update = None
 
     def _finish_commit(
-        self, journal_entries: Entries, clock_rows: dict[bytes, bytes], commit: asyncio.Future[bool]
+        self,
+        entries: Entries,
+        journal_entries: Entries,
+        clock_rows: dict[bytes, bytes],
+        devices: list[int],
+        commit: asyncio.Future[bool],
     ) -> None:
+        """If `commit` has succeeded, `devices` receives those of `entries`."""
         log = self._log
         # A row can be durable although its commit failed, so it is deleted like the others.
-        log.journal_sequences = range(log.journal_sequences.start, log.journal_sequences.stop + 1)
+        stop = log.journal_sequences.stop + math.ceil(len(entries) / MAX_ROW_ENTRIES)
+        log.journal_sequences = range(log.journal_sequences.start, stop)
         if commit.cancelled() or not commit.result():
             return
         log.add_journal_entries(journal_entries)
         log.add_clock_rows(clock_rows)
+        devices += self._buffer.queue_entries(entries)
         if self._compaction is None and self._count_excess_readings() >= 0:
             self._compaction = asyncio.create_task(self._compact_journal())
             self._compaction.add_done_callback(self._finish_compaction)
