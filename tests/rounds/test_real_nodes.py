@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import safetensors.numpy
 
-from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.node import NodeClient
 from meshfl.errors import InputError
 from tests.rounds.faulty_models import FAILURE_PATH_VARIABLE
 from tests.support.commands import run_command
@@ -85,7 +85,6 @@ def test_a_model_that_ends_its_process_is_refused_and_stops_no_node(create_custo
         fleet.check_histories()
 
 
-@pytest.mark.xfail(strict=True, raises=NodeError, reason="docs/reference/known-issues.md")
 def test_a_node_responds_during_a_long_update(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
     monkeypatch.setenv(FAILURE_PATH_VARIABLE, str(path := tmp_path / "failure"))
@@ -95,3 +94,9 @@ def test_a_node_responds_during_a_long_update(tmp_path, monkeypatch):
         path.touch()
         wait_until(path.read_text)
         NodeClient(fleet.get_entry(0).api_url, timeout_seconds=3).send_request("GET", "/healthz")
+        assert len(fleet.get_client(0).list_forecasts()) == 5
+        path.unlink()
+        fleet.wait_for_new_version(0)
+        path.touch()
+        wait_until(path.read_text)
+        fleet.stop_node(0)

@@ -87,7 +87,7 @@ class EventDispatcher:
         else:
             self._overload.record_full_slice(event_count, len(self._router.messages), now)
         is_idle = budget == event_count and not self.has_completions
-        self._deferred_count = self._deferred_count + event_count if self._jobs.batches else 0
+        self._deferred_count = self._deferred_count + event_count if self._jobs.has_work else 0
         if self._deferred_count > (0 if is_idle else MAX_DEFERRED_EVENT_COUNT):
             self._deferred_count = 0
             for index, callback, result in self._jobs.run_batch():

@@ -1,9 +1,11 @@
 """Batches equal computations of different devices."""
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Future
+from functools import partial
 from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple, Protocol
 
 from meshfl.protocol.effects import Job, ScoreJob, SignatureJob, UpdateJob
 from meshfl.protocol.workload import (
@@ -23,10 +25,25 @@ _JOB_NAMES = {SignatureJob: "the signature", UpdateJob: "training", ScoreJob: "v
 _logger = logging.getLogger(__name__)
 
 
+class JobRunner(Protocol):
+    def start_job(
+        self, workload: Workload, devices: Sequence[int], run_job: Callable[[Workload], Any], /
+    ) -> Future[Any] | None:
+        """Call `run_job` elsewhere with a copy of `workload`, or return None to leave it here."""
+
+
+class _RunningBatch(NamedTuple):
+    workload: Workload
+    job: Job
+    devices: list[int]
+    operands: list[bytes]
+    future: Future[Sequence[Any]]
+
+
 class JobQueue:
     """Holds at most one job per device and job type."""
 
-    def __init__(self, workload: Workload) -> None:
+    def __init__(self, workload: Workload, runner: JobRunner | None = None) -> None:
         self.workload = workload
         self.batches: dict[Job, dict[int, tuple[Callback, bytes]]] = {}
         self._jobs: dict[type, dict[int, Job]] = {job_type: {} for job_type in _PRIORITIES}
@@ -34,6 +51,9 @@ class JobQueue:
         # By device, the first model of the ScoreJob that last failed, which is normally the head's.
         self._unscored_models: dict[int, bytes] = {}
         self.update_count = 0
+        # It runs one batch at a time. Only signatures, which need no model, go on meanwhile.
+        self._runner = runner
+        self._running: _RunningBatch | None = None
 
     def add_job(self, index: int, job: Job, callback: Callback, operand: bytes = b"") -> None:
         jobs = self._jobs[type(job)]
@@ -57,28 +77,34 @@ class JobQueue:
             if index in jobs:
                 self._remove_job(index, jobs[index])
 
+    @property
+    def has_work(self) -> bool:
+        if (running := self._running) is None:
+            return bool(self.batches)
+        return self._has_ended(running) or any(type(job) is SignatureJob for job in self.batches)
+
     def run_batch(self) -> list[tuple[int, Callback, Any]]:
-        """Run the most urgent batch. Return each device with its callback and result."""
+        """Run the most urgent batch. Return each finished device with its callback and result."""
+        if (running := self._running) and self._has_ended(running):
+            return self._finish_running_batch(running)
         batch_size = self.workload.batch_size
         # Among equally urgent jobs, fuller batches go first, then older ones.
         job = min(
-            self.batches,
+            (job for job in self.batches if not running or type(job) is SignatureJob),
             key=lambda job: (
                 _PRIORITIES.index(type(job)),
                 isinstance(job, SignatureJob) and not job.is_urgent,
                 -min(len(self.batches[job]), batch_size),
             ),
         )
-        batch, jobs = self.batches[job], self._jobs[type(job)]
-        devices = list(islice(batch, batch_size))
-        callbacks, operands = zip(*map(batch.pop, devices), strict=True)
-        for index in devices:
-            del jobs[index]
-        if not batch:
-            del self.batches[job]
-        return list(
-            zip(devices, callbacks, self._isolate_errors(job, devices, operands), strict=True)
-        )
+        devices = list(islice(self.batches[job], batch_size))
+        operands = [entry[1] for entry in islice(self.batches[job].values(), batch_size)]
+        run_job = partial(_isolate_errors, job=job, devices=devices, operands=operands)
+        runner = None if type(job) is SignatureJob else self._runner
+        if runner and (future := runner.start_job(self.workload, devices, run_job)):
+            self._running = running = _RunningBatch(self.workload, job, devices, operands, future)
+            return self._finish_running_batch(running) if future.done() else []
+        return self._finish_jobs(job, devices, run_job(self.workload))
 
     def get_error(self, index: int) -> str | None:
         """Describe a job type whose last run on device `index` raised an exception."""
@@ -87,25 +113,43 @@ class JobQueue:
                 return errors[index]
         return None
 
-    def _isolate_errors(
-        self, job: Job, devices: list[int], operands: Sequence[bytes]
-    ) -> Sequence[Any]:
-        """Run `job`. After an exception, bisect `devices` to find those that cause it."""
-        errors = self._errors[type(job)]
-        try:
-            results = self._run_job(job, devices, operands)
-        except MODEL_ERRORS as error:
-            if len(devices) == 1:
-                return [self._record_error(job, devices[0], error)]
-        else:
-            for index in errors.keys() & devices if errors else ():
-                del errors[index]
-            return results
-        middle = len(devices) // 2
-        return [
-            *self._isolate_errors(job, devices[:middle], operands[:middle]),
-            *self._isolate_errors(job, devices[middle:], operands[middle:]),
-        ]
+    def _has_ended(self, running: _RunningBatch) -> bool:
+        """A new workload does not wait for the former model, which may hang."""
+        return running.future.done() or running.workload is not self.workload
+
+    def _finish_running_batch(self, running: _RunningBatch) -> list[tuple[int, Callback, Any]]:
+        """Its jobs have stayed in `batches`, where a device may have replaced or repeated one."""
+        self._running = None
+        if running.workload is not self.workload:
+            return []
+        batch = self.batches.get(running.job, {})
+        outcomes = zip(running.devices, running.operands, running.future.result(), strict=True)
+        results = {
+            index: result
+            for index, operand, result in outcomes
+            if index in batch and batch[index][1] == operand
+        }
+        return self._finish_jobs(running.job, list(results), results.values()) if results else []
+
+    def _finish_jobs(
+        self, job: Job, devices: list[int], results: Iterable[Any]
+    ) -> list[tuple[int, Callback, Any]]:
+        batch, jobs, errors = self.batches[job], self._jobs[type(job)], self._errors[type(job)]
+        completions, is_update = [], type(job) is UpdateJob and not job.gossip_step
+        for index, result in zip(devices, results, strict=True):
+            del jobs[index]
+            if isinstance(result, BaseException):
+                completions.append(
+                    (index, batch.pop(index)[0], self._record_error(job, index, result))
+                )
+                continue
+            if errors:
+                errors.pop(index, None)
+            self.update_count += is_update
+            completions.append((index, batch.pop(index)[0], result))
+        if not batch:
+            del self.batches[job]
+        return completions
 
     def _record_error(self, job: Job, index: int, error: BaseException) -> JobError:
         description = f"{_JOB_NAMES[type(job)]} raised {describe_error(error)}"
@@ -117,20 +161,36 @@ class JobQueue:
             self._unscored_models[index] = job.models[0]
         return JobError(description)
 
-    def _run_job(self, job: Job, devices: list[int], operands: Sequence[bytes]) -> Sequence[Any]:
-        workload = self.workload
-        if isinstance(job, SignatureJob):
-            return workload.compute_signatures(devices)
-        if isinstance(job, ScoreJob):
-            return workload.score_models(devices, job.models)
-        if job.gossip_step:
-            return workload.refine_updates(devices, job.model, job.round, job.gossip_step, operands)
-        updates = workload.compute_updates(devices, job.model, job.round, job.member_count)
-        self.update_count += len(devices)
-        return updates
-
     def _remove_job(self, index: int, job: Job) -> None:
         del self._jobs[type(job)][index]
         del self.batches[job][index]
         if not self.batches[job]:
             del self.batches[job]
+
+
+def _isolate_errors(
+    workload: Workload, job: Job, devices: list[int], operands: list[bytes]
+) -> Sequence[Any]:
+    """Run `job`. After an exception, bisect `devices`, and return it for those that cause it."""
+    try:
+        return _run_job(workload, job, devices, operands)
+    except MODEL_ERRORS as error:
+        if len(devices) == 1:
+            return [error]
+    middle = len(devices) // 2
+    return [
+        *_isolate_errors(workload, job, devices[:middle], operands[:middle]),
+        *_isolate_errors(workload, job, devices[middle:], operands[middle:]),
+    ]
+
+
+def _run_job(
+    workload: Workload, job: Job, devices: list[int], operands: Sequence[bytes]
+) -> Sequence[Any]:
+    if isinstance(job, SignatureJob):
+        return workload.compute_signatures(devices)
+    if isinstance(job, ScoreJob):
+        return workload.score_models(devices, job.models)
+    if job.gossip_step:
+        return workload.refine_updates(devices, job.model, job.round, job.gossip_step, operands)
+    return workload.compute_updates(devices, job.model, job.round, job.member_count)

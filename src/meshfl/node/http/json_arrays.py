@@ -1,4 +1,4 @@
-"""Decodes a JSON array of objects in parts, so that neither its text nor its objects are held whole.
+"""Decodes a JSON array of objects in parts, so that neither its text nor its objects stay whole.
 
 The result equals that of one decoding. For example, `[{"a":1},{"a":2}]` may be cut at its comma. A
 cut inside a string or a nested value leaves a first part that is not valid, and so is never used.

@@ -1,0 +1,58 @@
+"""Jobs that continue outside the host, as those of a slow custom model do."""
+
+from concurrent.futures import Future
+from types import SimpleNamespace
+
+from meshfl.host.jobs import JobQueue
+from meshfl.protocol.effects import SignatureJob, UpdateJob
+
+JOB, NEXT_JOB = UpdateJob(None, 1, 0, 1), UpdateJob(None, 2, 0, 1)
+
+
+class DeferringRunner:
+    def start_job(self, workload, devices, run_job):
+        future = Future()
+        self.finish_job = lambda: future.set_result(run_job(workload))
+        return future
+
+
+def create_workload():
+    return SimpleNamespace(
+        batch_size=8,
+        compute_signatures=lambda devices: [b"signature"] * len(devices),
+        compute_updates=lambda devices, model, number, _: [b"%d" % number] * len(devices),
+    )
+
+
+def start_batch():
+    jobs = JobQueue(create_workload(), runner := DeferringRunner())
+    for index in range(4):
+        jobs.add_job(index, JOB, "first")
+    assert jobs.run_batch() == [] and not jobs.has_work
+    return jobs, runner
+
+
+def test_a_late_result_reaches_only_the_devices_that_still_wait_for_it():
+    jobs, runner = start_batch()
+    jobs.remove_device(0)
+    jobs.add_job(1, NEXT_JOB, "next")
+    jobs.add_job(2, JOB, "repeated")
+    assert not jobs.has_work
+    runner.finish_job()
+    assert jobs.has_work
+    assert jobs.run_batch() == [(2, "repeated", b"1"), (3, "first", b"1")]
+    assert jobs.run_batch() == []
+    runner.finish_job()
+    assert jobs.run_batch() == [(1, "next", b"2")] and not jobs.has_work
+
+
+def test_a_hung_job_delays_neither_signatures_nor_a_new_workload():
+    jobs, runner = start_batch()
+    jobs.add_job(0, SignatureJob(), "signature")
+    assert jobs.has_work
+    assert jobs.run_batch() == [(0, "signature", b"signature")] and not jobs.has_work
+    jobs.workload = create_workload()
+    while jobs.has_work:
+        assert jobs.run_batch() == []
+    runner.finish_job()
+    assert len(jobs.run_batch()) == 4
