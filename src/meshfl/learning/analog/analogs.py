@@ -10,6 +10,7 @@ from meshfl.learning.analog.reductions import (
     compute_mean,
     compute_median,
     fill_missing,
+    move_last_axis,
     stack_features,
 )
 from meshfl.learning.analog.windows import MIN_HISTORY_DAYS, Indexes
@@ -85,7 +86,7 @@ def select_analogs(history: History, neighbors: Indexes) -> Analogs:
         estimates -= filled_recent
         estimates *= is_pair
         sums = np.abs(estimates, out=estimates) @ span_matrix[:, first_span:]
-        return np.moveaxis(history.encode_magnitude(sums / counts[..., first_span:]), -1, 0)
+        return move_last_axis(history.encode_magnitude(sums / counts[..., first_span:]))
 
     adjusted_pasts = [filled_past + shifts[index][..., None] for index in (1, 3)]
     adjusted_pasts += [filled_past * factors[index][..., None] for index in (0, 2)]
@@ -104,7 +105,7 @@ def select_analogs(history: History, neighbors: Indexes) -> Analogs:
     features = [
         *raw_errors,
         history.encode_magnitude(compute_mean(np.abs(errors[..., -min(spans[3], 9) :]))),
-        *np.moveaxis(history.encode_difference(mean_errors), -1, 0),
+        *move_last_axis(history.encode_difference(mean_errors)),
         *np.concatenate(adjusted_errors),
         history.encode_magnitude(compute_median(np.abs(errors[..., day]))),
         history.encode_difference(compute_mean(future) - compute_mean(recent[..., day])),

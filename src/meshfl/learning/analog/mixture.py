@@ -18,6 +18,7 @@ from meshfl.learning.analog.alternatives import ALTERNATIVE_COUNT, RESIDUAL_FEAT
 from meshfl.learning.analog.inputs import LEAD_FEATURE_COUNT, Inputs
 from meshfl.learning.analog.network import MEAN, MEDIAN, Gradients, apply_layer, compute_softmax
 from meshfl.learning.analog.parameters import read_parameters
+from meshfl.learning.analog.reductions import move_last_axis
 from meshfl.learning.analog.windows import Indexes
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
@@ -67,7 +68,9 @@ def load_mixture() -> Parameters:
 
 def mix_alternatives(loads: Floats, inputs: Inputs) -> None:
     """Edit `loads`, the result of apply_network."""
-    components, levels = stack_components(loads, inputs), compute_mixing_levels(inputs)
+    if not (levels := compute_mixing_levels(inputs)).any():
+        return
+    components = stack_components(loads, inputs)
     priors = compute_priors(components, inputs.daytime_levels)
     if not len(rows := np.flatnonzero(levels * priors[..., 1:].any(axis=(1, 2)))):
         return
@@ -82,6 +85,8 @@ def mix_alternatives(loads: Floats, inputs: Inputs) -> None:
     weights[..., 1:] *= levels[rows, None, None] * (shares / _MIN_PROBABILITY - 1).clip(0, 1)
     weights[..., 0] = 1 - weights[..., 1:].sum(-1)
     indexes, leads = (weights[..., 0] < 1).nonzero()
+    if not len(indexes):
+        return
     rows, weights, components = rows[indexes], weights[indexes, leads], components[indexes, leads]
     means = np.vecdot(components, _SWANSON_WEIGHTS)
     means[:, 0] = loads[rows, leads, MEAN]
@@ -116,7 +121,7 @@ def compute_priors(components: Floats, daytime_levels: Floats) -> Floats:
 
 def describe_components(components: Floats, inputs: Inputs, rows: Indexes) -> Floats:
     """Return [row, lead, feature]. `components` belongs to `rows` of `inputs`."""
-    medians, lowers, uppers = np.moveaxis(components, -1, 0)
+    medians, lowers, uppers = move_last_axis(components)
     usual_distances = medians - medians[..., 1:2]
     # 0 is the usual load, and 1 the network's.
     positions = np.sinh(inputs.forms[rows, :, 0].take(_COMPARED_ANALOGS, -1)) - medians[..., 1:2]
@@ -158,7 +163,7 @@ def compute_weights(
 
 def _measure_separations(components: Floats) -> Floats:
     """Return each median minus the network's, over the two facing distances to a bound."""
-    medians, lowers, uppers = np.moveaxis(components, -1, 0)
+    medians, lowers, uppers = move_last_axis(components)
     distances, rises, falls = medians - medians[..., :1], uppers - medians, medians - lowers
     widths = np.where(distances > 0, rises[..., :1] + falls, falls[..., :1] + rises)
     return np.asarray(distances / (widths + MIN_WIDTH))
@@ -166,7 +171,7 @@ def _measure_separations(components: Floats) -> Floats:
 
 def _compute_mixture_quantiles(components: Floats, weights: Floats) -> Floats:
     """Return [forecast, median or lower or upper]. `weights` is [forecast, component]."""
-    medians, lowers, uppers = np.moveaxis(components, -1, 0)[..., None]
+    medians, lowers, uppers = move_last_axis(components)[..., None]
     rises, falls = uppers - medians, medians - lowers
     # Between its bounds, a component is a shifted lognormal, so a skewed one stays near its median.
     skews = np.sign(_POINTS) * np.log((rises.clip(0) + MIN_WIDTH) / (falls.clip(0) + MIN_WIDTH))

@@ -6,6 +6,7 @@ A matrix product never spans two rows, so that a row's result does not depend on
 """
 
 from collections.abc import Callable, Collection
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -265,9 +266,14 @@ def _mix_experts(
 def compute_softmax(logits: Floats, axis: int) -> Floats:
     weights = logits - logits.max(axis, keepdims=True)
     np.exp(weights.clip(_MIN_LOGIT, 0, out=weights), out=weights)
-    ones = np.ones(weights.shape[axis], weights.dtype)
-    weights /= np.expand_dims(weights @ ones if axis == -1 else ones @ weights, axis)
+    ones = _get_ones(weights.shape[axis], weights.dtype)
+    weights /= (weights @ ones)[..., None] if axis == -1 else (ones @ weights)[..., None, :]
     return np.asarray(weights)
+
+
+@cache
+def _get_ones(size: int, dtype: np.dtype[np.float32]) -> Floats:
+    return np.ones(size, dtype)
 
 
 def propagate_softmax(weights: Floats, d_weights: Floats) -> Floats:

@@ -14,7 +14,7 @@ _MIN_LARGE_SIZE, _MIN_LONG_STEPS = 2048, 513
 
 
 def fill_missing(values: Floats, fallback: ArrayLike = 0) -> Floats:
-    if values.size < _MIN_LARGE_SIZE or np.ndim(fallback):
+    if values.size < _MIN_LARGE_SIZE or isinstance(fallback, np.ndarray):
         return np.where(values == values, values, fallback)
     filled = values.copy()
     np.copyto(filled, fallback, where=values != values)
@@ -56,13 +56,10 @@ def compute_quantiles(values: Floats, levels: Sequence[float]) -> Floats:
         ranks = levels_by_row * np.maximum(count_steps(values == values) - 1, 0).astype(np.float32)
         indexes = np.concatenate([ranks, np.ceil(ranks)]).astype(np.intp)
         # Arithmetic can set the sign bit of a NaN, which would then sort first.
-        low, high = np.split(select_order_statistics(fill_missing(values, np.nan), indexes.T).T, 2)
-        return np.asarray((low + high) / 2)
-    ordered = values.copy()
-    ordered.sort()
+        selected = select_order_statistics(fill_missing(values, np.nan), indexes.T).T
+        return np.asarray((selected[: len(levels)] + selected[len(levels) :]) / 2)
+    ordered, counts = _sort_values(values)
     starts = np.arange(0, values.size, size).reshape(values.shape[:-1])
-    # The counts are integers, so this product needs no protection from the other rows.
-    counts = (ordered == ordered).astype(np.float32) @ _get_span_matrix(size, (size,))[:, 0]
     ranks = levels_by_row * np.maximum(counts - 1, 0)
     low = ordered.take(starts + ranks.astype(np.intp))
     low += ordered.take(starts + np.ceil(ranks).astype(np.intp))
@@ -70,7 +67,28 @@ def compute_quantiles(values: Floats, levels: Sequence[float]) -> Floats:
 
 
 def compute_median(values: Floats) -> Floats:
-    return np.asarray(compute_quantiles(values, [0.5])[0])
+    """Equals compute_quantiles at 0.5, in half the NumPy calls."""
+    size = values.shape[-1]
+    if values.ndim == 2 and size >= _MIN_LONG_STEPS:
+        return np.asarray(compute_quantiles(values, [0.5])[0])
+    ordered, counts = _sort_values(values)
+    # Twice the index of each row's middle. Without values, the upper one is the row's own NaN.
+    middles = np.arange(0, 2 * values.size, 2 * size) + counts.astype(np.intp).ravel()
+    sums = ordered.take((middles - 1) >> 1) + ordered.take(middles >> 1)
+    return (sums / 2).reshape(values.shape[:-1])
+
+
+def _sort_values(values: Floats) -> tuple[Floats, Floats]:
+    """Return a sorted copy, and the counts of the values that are not NaN."""
+    ordered, size = values.copy(), values.shape[-1]
+    ordered.sort()
+    # The counts are integers, so this product needs no protection from the other rows.
+    return ordered, (ordered == ordered).astype(np.float32) @ _get_span_matrix(size, (size,))[:, 0]
+
+
+def move_last_axis(values: Floats) -> Floats:
+    """Return np.moveaxis(values, -1, 0), which takes ten times as long."""
+    return values.transpose(-1, *range(values.ndim - 1))
 
 
 def split_columns(values: Floats) -> Floats:
@@ -81,7 +99,8 @@ def split_columns(values: Floats) -> Floats:
 def stack_features(features: Sequence[ArrayLike], shape: tuple[int, ...], axis: int) -> Floats:
     """Broadcast each feature to `shape`, and stack them along `axis`. NaN becomes 0."""
     stacked = np.empty((*shape[:axis], len(features), *shape[axis:]), np.float32)
-    for destination, feature in zip(np.rollaxis(stacked, axis), features, strict=True):
-        destination[...] = feature
+    destinations = np.rollaxis(stacked, axis)
+    for index, feature in enumerate(features):
+        destinations[index] = feature
     np.copyto(stacked, 0, where=stacked != stacked)
     return stacked

@@ -3,10 +3,9 @@
 from typing import NamedTuple
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, Scalar
+from meshfl.learning.arrays import Floats, Scalar, stack_shifts
 from meshfl.learning.calendar import build_calendar, count_slots
 from meshfl.learning.window import WINDOW_STEPS
 from meshfl.readings.series import DAY_SECONDS, SeriesBatch
@@ -69,7 +68,7 @@ def cut_windows(batch: SeriesBatch, rows: Indexes, origins: Indexes, horizon: in
     starts, column_count = cells[origins] + 1 - history_count, history_count + future_count
 
     def expand_days(values: NDArray[Scalar]) -> NDArray[Scalar]:
-        return sliding_window_view(values.repeat(day_steps), column_count)[starts]
+        return stack_shifts(values.repeat(day_steps), column_count).T[starts]
 
     is_holiday = np.zeros(calendar.day_count, np.bool_)
     is_holiday[calendar.holidays] = True
@@ -78,7 +77,7 @@ def cut_windows(batch: SeriesBatch, rows: Indexes, origins: Indexes, horizon: in
     seconds += get_offset_seconds(load_zone(batch.time_zone), seconds)
     first_local_step = seconds * day_steps // DAY_SECONDS
     return Windows(
-        loads=sliding_window_view(grid, column_count, axis=1)[rows, starts],
+        loads=stack_shifts(grid, column_count).mT[rows, starts],
         weekdays=expand_days(calendar.weekdays.astype(np.int8)),
         is_rest_day=expand_days(calendar.day_types > 0),
         is_holiday=expand_days(is_holiday),
