@@ -9,7 +9,21 @@ from collections.abc import Container, Iterator, Set
 from itertools import chain
 
 from meshfl.protocol.frames import Envelope
-from meshfl.protocol.round_messages import CommitNotice
+from meshfl.protocol.mesh_messages import Beacon, DetourRequest, PathReply, PathRequest
+from meshfl.protocol.messages import LinkDown, LinkUp
+from meshfl.protocol.round_messages import (
+    CommitNotice,
+    HeadRequest,
+    HeadTransfer,
+    ModelRequest,
+    ModelTransfer,
+)
+
+# Behind a wave, a repair would wait for all other devices of the host, and so would its subtree.
+_REPAIR_TYPES = (
+    *(LinkUp, LinkDown, Beacon, PathRequest, PathReply, DetourRequest),
+    *(HeadRequest, HeadTransfer, ModelRequest, ModelTransfer),
+)
 
 
 class MessageQueue:
@@ -21,8 +35,11 @@ class MessageQueue:
         self._mailbox_message_count = 0
         # One target per message that entered a mailbox, which may have been emptied since.
         self._priority_queue: deque[int] = deque()
+        self._repairs: list[int] = []
         self._notices: list[int] = []
         self._stack: list[int] = []
+        self._stacks_by_type: dict[type, list[int]] = dict.fromkeys(_REPAIR_TYPES, self._repairs)
+        self._stacks_by_type[CommitNotice] = self._notices
         # The next messages. Their targets have no mailbox.
         self._selected: deque[Envelope] = deque()
 
@@ -47,11 +64,13 @@ class MessageQueue:
     ) -> Iterator[Envelope]:
         """Yield messages until none is left, including those that are sent meanwhile.
 
-        Those to `priority_targets` go first, then commit notices, which would otherwise wait for
-        the next round. With `is_priority_only`, all but the first kind stay queued.
+        Those to `priority_targets` go first, then repairs, and then commit notices, which would
+        otherwise wait for the next round. With `is_priority_only`, all but the first kind stay
+        queued.
         """
         inbox, mailboxes, selected = self.inbox, self._mailboxes, self._selected
         priority_queue, notices, stack = self._priority_queue, self._notices, self._stack
+        repairs, stacks_by_type = self._repairs, self._stacks_by_type
         while True:
             while selected:
                 yield selected.popleft()
@@ -64,16 +83,12 @@ class MessageQueue:
                     mailboxes[target] = [envelope]
                 if target in priority_targets:
                     priority_queue.append(target)
-                elif type(message) is CommitNotice:
-                    notices.append(target)
                 else:
-                    stack.append(target)
+                    stacks_by_type.get(type(message), stack).append(target)
             if priority_queue:
                 selected += mailboxes.pop(priority_queue.popleft(), ())
-            elif notices and not is_priority_only:
-                selected += mailboxes.pop(notices.pop(), ())
-            elif stack and not is_priority_only:
-                selected += mailboxes.pop(stack.pop(), ())
+            elif (targets := repairs or notices or stack) and not is_priority_only:
+                selected += mailboxes.pop(targets.pop(), ())
             else:
                 return
             self._mailbox_message_count -= len(selected)
