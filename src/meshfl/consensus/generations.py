@@ -69,14 +69,15 @@ def supersedes_epoch(first: Epoch, epoch: Epoch) -> bool:
 
 def outlasts_epoch(accepted: Epoch, epoch: Epoch) -> bool:
     """Return whether the record `accepted` stays accepted when its acceptor learns `epoch`."""
+    if not supersedes_epoch(accepted, epoch):
+        return False
     parent_number, gaps = accepted.record.last_gap[0], epoch.record.lineage.generation_gaps
     # The numbers of two first records with one floor differ by less than MIN_GAP.
-    is_replaced = any(
+    return not any(
         (high > parent_number and epoch.roster == accepted.roster)
         or (low >= parent_number and accepted.number - high < MIN_GAP)
         for low, high in gaps
     )
-    return supersedes_epoch(accepted, epoch) and not is_replaced
 
 
 def find_generation_error(head: Epoch, first: Epoch) -> str | None:

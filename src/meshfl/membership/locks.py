@@ -13,6 +13,7 @@ from enum import Enum, auto
 
 from meshfl.clustering.partition import decode_partition
 from meshfl.consensus.majority import lacks_majority
+from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry, Epoch
 
@@ -34,7 +35,8 @@ def select_locked_ids(entries: Sequence[ClusterEntry], policy: Policy) -> set[st
     return {entry.head.cluster_id for entry in entries if get_lock(entry, policy)}
 
 
-def select_omitted_ids(head: Epoch) -> set[str]:
+@ROUND_CACHES.cache_results(4)
+def select_omitted_ids(head: Epoch) -> frozenset[str]:
     """Return the locked clusters that a survey after `head` omits.
 
     An epoch that no member answered, as after a blackout, says nothing about majorities. The
@@ -43,10 +45,11 @@ def select_omitted_ids(head: Epoch) -> set[str]:
     entries, policy = head.record.clusters, head.record.policy
     if not any(entry.answered_count for entry in entries):
         entries = tuple(entry for entry in entries if get_lock(entry, policy) is Lock.FROZEN)
-    return select_locked_ids(entries, policy)
+    return frozenset(select_locked_ids(entries, policy))
 
 
-def select_closed_ids(head: Epoch, planned: bytes | None = None) -> set[str]:
+@ROUND_CACHES.cache_results(4)
+def select_closed_ids(head: Epoch, planned: bytes | None = None) -> frozenset[str]:
     """Return the clusters that no member enters or leaves: in `planned`, or else by its request.
 
     Those are the locked ones, and those whose landmarks are stale since they were. Without a survey
@@ -57,7 +60,7 @@ def select_closed_ids(head: Epoch, planned: bytes | None = None) -> set[str]:
     if planned and head.record.unsurveyed is None:
         return select_omitted_ids(head) | stale_ids
     unmeasured_ids = (entry.head.cluster_id for entry in entries if entry.answered_count is None)
-    return select_locked_ids(entries, head.record.policy).union(unmeasured_ids, stale_ids)
+    return stale_ids.union(select_locked_ids(entries, head.record.policy), unmeasured_ids)
 
 
 def admits_members(entry: ClusterEntry, policy: Policy) -> bool:

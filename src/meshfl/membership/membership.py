@@ -24,6 +24,7 @@ from meshfl.protocol.records import Epoch, get_cluster_number
 
 class Membership:
     __slots__ = (
+        "_choice",
         "_counted_partition",
         "_is_rule_applied",
         "cluster_id",
@@ -62,11 +63,14 @@ class Membership:
         self._is_rule_applied = False
         self._counted_partition = head.partition
         self.has_asked = False
+        # The newest partition that the rule was applied to without restrictions, and the result.
+        self._choice: tuple[bytes, tuple[str, bool]] | None = None
 
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
         self.signature, self.is_signature_known = signature, True
         self.is_settled = self._is_rule_applied = False
+        self._choice = None
 
     def get_counted_cluster(self, head: Epoch) -> str | None:
         """Return the cluster that is known to count the device in the partition of `head`."""
@@ -172,7 +176,7 @@ class Membership:
         # Such a device may be in its cluster by default, so no hysteresis keeps it there.
         is_newcomer = self._awaits_promotion(epoch)
         preferred = None if is_newcomer else current_id
-        cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, preferred)
+        cluster_id, self.is_outlier = self._assign_cluster(epoch.partition, preferred, ())
         if cluster_id != current_id or (is_newcomer and self.is_outlier):
             # The result depends on the locks, so each epoch decides again.
             self._is_rule_applied = False
@@ -197,7 +201,21 @@ class Membership:
         is_member = self.is_counted and recorded_id is not None
         if closed_ids and not is_member and fits_nearest_landmark(partition, self.signature):
             closed_ids = ()
-        return assign_cluster(partition, self.signature, preferred, closed_ids)[0]
+        return self._assign_cluster(partition, preferred, closed_ids)[0]
+
+    def _assign_cluster(
+        self, partition: bytes, preferred: str | None, closed_ids: Collection[str]
+    ) -> tuple[str, bool]:
+        """A new partition's commit reuses the result of its choice wave."""
+        assert self.signature is not None
+        if self._choice is not None and not closed_ids:
+            chosen_partition, result = self._choice
+            if preferred in (None, result[0]) and partition == chosen_partition:
+                return result
+        result = assign_cluster(partition, self.signature, preferred, closed_ids)
+        if preferred is None and not closed_ids:
+            self._choice = partition, result
+        return result
 
     def _find_former_cluster(self, cluster_ids: Collection[str]) -> str | None:
         """Return the device's cluster, whose identifier gets a new prefix with a new model."""

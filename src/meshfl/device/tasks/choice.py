@@ -9,10 +9,17 @@ from meshfl.membership.choices import build_choice
 from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.membership.wire.reports import ChoiceAnswer
 from meshfl.protocol.answers import Answer
+from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.history import ClusterChoice
 from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.records import compute_hash
 from meshfl.protocol.votes import Votes
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT
+
+
+@ROUND_CACHES.cache_results(MAX_CLUSTER_COUNT)
+def _describe_choice(partition: bytes, cluster_index: int) -> ClusterChoice:
+    return ClusterChoice(compute_hash(partition).hex(), cluster_index)
 
 
 class ChoiceTask(WaveTask[ChoiceRequest]):
@@ -40,13 +47,13 @@ class ChoiceTask(WaveTask[ChoiceRequest]):
         if may_answer and membership.is_signature_known:
             cluster_index = membership.choose_cluster(head, request.partition)
             self.parts += (build_choice(membership, head, request.partition, cluster_index),)
-            self.participant.port.record_event(
-                ClusterChoice(compute_hash(request.partition).hex(), cluster_index)
-            )
+            self.participant.port.record_event(_describe_choice(request.partition, cluster_index))
         return (self._take_choices(),)
 
     def _take_choices(self) -> ChoiceAnswer:
         parts, self.parts = self.parts, ()
+        if len(parts) == 1:
+            return ChoiceAnswer(parts[0])
         return ChoiceAnswer(merge_votes(parts, self.waves.has_field_links))
 
     def _apply_request(self) -> bool:
