@@ -8,7 +8,8 @@ import pytest
 from meshfl.host import transit
 from meshfl.host.message_queue import MessageQueue
 from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
-from meshfl.protocol.round_messages import CommitNotice
+from meshfl.protocol.messages import LinkDown
+from meshfl.protocol.round_messages import CommitNotice, ModelRequest
 from meshfl.protocol.settings import DeviceSpec
 
 REMOTE = 9
@@ -95,3 +96,11 @@ def test_a_commit_notice_overtakes_the_messages_of_other_devices_only():
     queue.inbox.extend([(0, 1, "proposal"), (0, 1, notice), (0, 2, "collect")])
     delivered = [envelope[1:] for envelope in queue.take_depth_first((), is_priority_only=False)]
     assert delivered == [(1, "proposal"), (1, notice), (2, "collect")]
+
+
+@pytest.mark.parametrize("repair", [LinkDown(), ModelRequest(bytes(32))])
+def test_a_repair_does_not_wait_for_a_later_wave(repair):
+    queue, notice = MessageQueue(), CommitNotice(2, bytes(32))
+    queue.inbox.extend([(4, 1, "proposal"), (4, 1, repair), (0, 2, notice), (0, 3, "collect")])
+    delivered = [envelope[1:] for envelope in queue.take_depth_first((), is_priority_only=False)]
+    assert delivered == [(1, "proposal"), (1, repair), (2, notice), (3, "collect")]

@@ -103,13 +103,14 @@ def test_the_probe_of_the_last_pending_child_is_forwarded():
     assert take_messages(port) == [(CHILD, Probe(False)), (PARENT, Probe(True))]
 
 
-def create_runner():
+def create_runner(hosted_count=1):
     port, waves = Mock(get_time=lambda: 0.0), Mock(has_field_links=True, sequence=0)
     waves.measure_subtree.return_value = 2, 1, 0, ()
     waves.get_repair_seconds.return_value = 12 * HOP_SECONDS
     waves.content.take_answer.return_value.votes = None
     head = Mock(partition=b"", roster=range(400_000))
-    return port, waves, WaveRunner(port, Mock(), waves, lambda: head, Mock(), HOP_SECONDS)
+    arguments = port, Mock(), waves, lambda: head, Mock(), HOP_SECONDS, range(hosted_count)
+    return port, waves, WaveRunner(*arguments)
 
 
 def run_wave(port, waves, runner, kind, device_count, height):
@@ -131,6 +132,11 @@ def test_a_wave_among_the_neighbors_of_the_root_does_not_set_the_timeout_of_a_de
     run_wave(*fixtures, WaveKind.CENSUS, 400_000, 200)
     timeout_seconds, _ = run_wave(*fixtures, WaveKind.PROPOSE, 400_000, 200)
     assert timeout_seconds > 4 * 200 * HOP_SECONDS
+
+
+def test_the_first_survey_of_a_large_node_has_a_millisecond_for_each_of_its_devices():
+    timeout_seconds, _ = run_wave(*create_runner(100_000), WaveKind.COLLECT, 400_000, 200)
+    assert timeout_seconds > 100
 
 
 def test_an_overestimated_tree_does_not_raise_the_size_of_an_awaited_subtree():

@@ -6,7 +6,7 @@ device in a running node asks for nothing: churn would run a large fleet's round
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 from meshfl.archive.search import TIMEOUT_HOP_COUNT
@@ -38,7 +38,11 @@ def _is_cluster_paused(device: Device) -> bool:
 
 
 class EarlyRounds:
-    def __init__(self, devices: Mapping[int, Device], hop_seconds: float) -> None:
+    def __init__(
+        self, devices: Mapping[int, Device], hop_seconds: float, has_partition: Callable[[], bool]
+    ) -> None:
+        """`has_partition` returns whether the host has stored a partition."""
+        self._has_partition = has_partition
         self._devices = devices
         self._poll_seconds = TIMEOUT_HOP_COUNT * hop_seconds
         self._requests: dict[int, _Request] = {}
@@ -68,11 +72,13 @@ class EarlyRounds:
 
     def send_requests(self, now: float) -> None:
         """A repeated request costs no message until the device has a new wave or parent."""
-        self._requests = {
-            index: request
-            for index, request in self._requests.items()
-            if self._send_request(self._devices[index], request)
-        }
+        # No device asks during a cold start, whose duration grows with the number of devices.
+        if self._has_partition():
+            self._requests = {
+                index: request
+                for index, request in self._requests.items()
+                if self._send_request(self._devices[index], request)
+            }
         self.deadline = math.inf
         if self._requests:
             self._schedule_poll(now)

@@ -56,7 +56,9 @@ class DeviceSupervisor:
             queues, devices, self.ports, self.seals, list(specs.values()), self._handle_error
         )
         self.failures = DeviceFailures()
-        self.early_rounds = EarlyRounds(devices, hop_seconds)
+        self.early_rounds = EarlyRounds(
+            devices, hop_seconds, lambda: bool(queues.storage.newest_epoch.partition)
+        )
         # A device has started or stopped since the archive's owner was chosen.
         self.is_owner_outdated = False
         # Devices that start once the last write of their previous boot has ended.

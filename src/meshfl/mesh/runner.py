@@ -8,7 +8,7 @@ already ends the wait for writes.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from enum import StrEnum
 from functools import partial
 
@@ -45,6 +45,8 @@ INITIAL_TIMEOUT_SECONDS = {
     WaveKind.WIDE_VALIDATION: 10.0,
     WaveKind.PROPOSE: 5.0,
 }
+# Those times cover a node of this many devices. The work of a larger one grows in proportion.
+INITIAL_TIMEOUT_DEVICE_COUNT = 20_000
 # An initial timeout also allows this many times the latency of the tree's longest path, since a
 # higher tree means larger messages and busier hosts.
 INITIAL_TRAVERSAL_COUNT = 20
@@ -76,8 +78,13 @@ class WaveRunner:
         get_head: Callable[[], Epoch],
         start_wave: Callable[[Request], None],
         min_hop_seconds: float,
+        hosted_indexes: Sized = (),
     ) -> None:
-        """`start_wave` handles a request as if the root had received it."""
+        """`start_wave` handles a request as if the root had received it.
+
+        `hosted_indexes` holds the devices of the root's node, whose size stands for that of all.
+        """
+        self._hosted_indexes = hosted_indexes
         self._port = port
         self._tree = tree
         self._waves = waves
@@ -247,7 +254,9 @@ class WaveRunner:
 
     def _compute_initial_timeout(self) -> float:
         traversal_seconds = self._waves.measure_subtree()[1] * self._hop_seconds
-        return INITIAL_TIMEOUT_SECONDS[self._kind] + INITIAL_TRAVERSAL_COUNT * traversal_seconds
+        work_factor = max(1, len(self._hosted_indexes) / INITIAL_TIMEOUT_DEVICE_COUNT)
+        work_seconds = work_factor * INITIAL_TIMEOUT_SECONDS[self._kind]
+        return work_seconds + INITIAL_TRAVERSAL_COUNT * traversal_seconds
 
     def _close_wave(self) -> None:
         on_answer, self._on_answer = self._on_answer, None
