@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.readings.log import READING_TYPE, Readings, sort_readings
+from meshfl.readings.log import READING_TYPE, sort_readings
 from meshfl.readings.outliers import describe_outliers, find_outliers, is_plausible_run
 from meshfl.readings.posted import MICROSECONDS_PER_SECOND
 from meshfl.readings.series import EMPTY_SERIES, MAX_PLAUSIBLE_LOAD_KW, Series
@@ -21,6 +21,8 @@ _NO_STEPS = np.empty(0, np.int64)
 
 # First step, float32 means, unsigned counts of any one width, and the final timestamps.
 EncodedBlock = tuple[int, bytes, bytes, list[int]]
+# Unix microseconds and loads.
+Rows = tuple[NDArray[np.int64], NDArray[np.float32]]
 # The mean and the number of readings of each step.
 _Means = tuple[Series, NDArray[np.unsignedinteger]]
 
@@ -61,23 +63,22 @@ class StepAverager:
 
     def add_readings(self, timestamps_us: NDArray[np.int64], loads: NDArray[np.floating]) -> None:
         """Add the file's next chunk of rows."""
-        if not len(readings := select_last_rows(timestamps_us, loads)):
+        if not len(loads):
             return
+        timestamps_us, loads = select_last_rows(timestamps_us, loads)
         if self._blocks:
-            self._record_revisited_steps(readings["timestamp_us"])
-        self.previous_us = int(readings["timestamp_us"][-1])
-        timestamps, loads = readings["timestamp_us"] // MICROSECONDS_PER_SECOND, readings["load_kw"]
+            self._record_revisited_steps(timestamps_us)
+        self.previous_us = timestamps_us.item(-1)
         if (is_gap := np.isnan(loads)).any():
-            timestamps, loads = timestamps[~is_gap], loads[~is_gap]
+            timestamps_us, loads = timestamps_us[~is_gap], loads[~is_gap]
+        timestamps = timestamps_us // MICROSECONDS_PER_SECOND
         steps = timestamps // self.step_seconds
         while len(steps):
-            first_step = int(steps.min())
-            stop_step = (first_step // BLOCK_STEPS + 1) * BLOCK_STEPS
-            is_inside = steps < stop_step
-            rows = slice(None) if is_inside.all() else is_inside
-            means, counts = _average_steps(first_step, steps[rows], loads[rows])
-            self._add_block(_Block(means, counts, self._select_final_timestamps(timestamps[rows])))
-            steps, timestamps, loads = steps[~is_inside], timestamps[~is_inside], loads[~is_inside]
+            first_step = steps.item(0)
+            stop = steps.searchsorted((first_step // BLOCK_STEPS + 1) * BLOCK_STEPS)
+            means, counts = _average_steps(first_step, steps[:stop], loads[:stop])
+            self._add_block(_Block(means, counts, self._select_final_timestamps(timestamps[:stop])))
+            steps, timestamps, loads = steps[stop:], timestamps[stop:], loads[stop:]
 
     def get_end_step(self) -> int:
         return max((block.means.end_step for block in self._blocks.values()), default=0)
@@ -160,26 +161,49 @@ class StepAverager:
         return Cadence(timestamps[2], timestamps[1] - timestamps[0])
 
     def _select_final_timestamps(self, timestamps: NDArray[np.int64]) -> list[int]:
-        """Return any last timestamp before the last step, and that step's first and last."""
-        newest = int(timestamps.max())
-        is_earlier = timestamps < newest - newest % self.step_seconds
-        previous = [int(timestamps[is_earlier].max())] if is_earlier.any() else []
-        return [*previous, int(timestamps[~is_earlier].min()), newest]
+        """Return any last timestamp before the last step, and that step's first and last.
+
+        `timestamps` must be ascending.
+        """
+        newest = timestamps.item(-1)
+        start = int(timestamps.searchsorted(newest - newest % self.step_seconds))
+        return [*timestamps[max(start - 1, 0) : start + 1].tolist(), newest]
 
     def _add_block(self, block: _Block) -> None:
         key = block.means.first_step // BLOCK_STEPS
         if old := self._blocks.get(key):
-            timestamps = np.array(old.final_timestamps + block.final_timestamps)
+            timestamps = np.sort(old.final_timestamps + block.final_timestamps)
             block = _Block(*_merge_blocks(old, block), self._select_final_timestamps(timestamps))
         self._blocks[key] = block
 
 
-def select_last_rows(timestamps_us: NDArray[np.int64], loads: NDArray[np.floating]) -> Readings:
+class RowBuffer:
+    """Gathers one device's rows by column, since NumPy is slow on the fields of packed records."""
+
+    __slots__ = ("_loads", "_timestamps")
+
+    def __init__(self) -> None:
+        self._timestamps, self._loads = bytearray(), bytearray()
+
+    def add_last_rows(self, timestamps_us: NDArray[np.int64], loads: NDArray[np.floating]) -> None:
+        timestamps_us, loads = select_last_rows(timestamps_us, loads)
+        self._timestamps += timestamps_us.tobytes()
+        self._loads += loads.tobytes()
+
+    def get_rows(self) -> Rows:
+        return np.frombuffer(self._timestamps, np.int64), np.frombuffer(self._loads, np.float32)
+
+
+def select_last_rows(timestamps_us: NDArray[np.int64], loads: NDArray[np.floating]) -> Rows:
     """Return the last row of each timestamp, in time order. An implausible load becomes NaN."""
+    if (is_implausible := np.abs(loads) > MAX_PLAUSIBLE_LOAD_KW).any():
+        loads = np.where(is_implausible, np.nan, loads)
+    if (timestamps_us[1:] > timestamps_us[:-1]).all():
+        return timestamps_us, loads.astype(np.float32, copy=False)
     readings = np.empty(len(loads), READING_TYPE)
-    readings["timestamp_us"] = timestamps_us
-    readings["load_kw"] = np.where(np.abs(loads) <= MAX_PLAUSIBLE_LOAD_KW, loads, np.nan)
-    return sort_readings(readings)
+    readings["timestamp_us"], readings["load_kw"] = timestamps_us, loads
+    readings = sort_readings(readings)
+    return readings["timestamp_us"], readings["load_kw"]
 
 
 def _find_block_steps(block: _Block, steps: NDArray[np.int64]) -> slice:

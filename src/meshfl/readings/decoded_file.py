@@ -10,6 +10,7 @@ shard file per core, because the kernel lets only one process at a time write to
 
 import hashlib
 import os
+import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -19,17 +20,17 @@ import numpy as np
 from msgspec import DecodeError, Struct, msgpack
 from numpy.typing import NDArray
 
-from meshfl.readings.averaging import History, StepAverager
-from meshfl.readings.log import Readings, decode_chunk, encode_chunk, join_readings
+from meshfl.readings.averaging import History, Rows, StepAverager
 
 # Tells a node the path of the decoded file.
 DECODED_PATH_VARIABLE = "MESHFL_DECODED_READINGS"
 # A device has one entry for each task that met its rows.
 INDEX_TYPE = np.dtype([("key", "S16"), ("shard", "<i8"), ("offset", "<i8"), ("length", "<i8")])
-_MAGIC = b"meshfl-decoded"
+# A node of another release reads the original.
+_MAGIC = b"meshfl-rows-2"
 _LENGTH_BYTES = 2
-_CHUNK_READINGS = 1 << 15
-_CHUNKS_DECODER = msgpack.Decoder(list[bytes])
+_COUNT_BYTES = 8
+_TIMESTAMP_BYTES = 8
 
 
 class Header(Struct):
@@ -51,13 +52,13 @@ class DecodedFile:
         starts, stops = index["key"].searchsorted(keys), index["key"].searchsorted(keys, "right")
         entries, histories = np.asarray(index), []
         for start, stop in zip(starts.tolist(), stops.tolist(), strict=True):
-            chunks: list[bytes] = []
-            for _, shard, offset, length in entries[start:stop].tolist():
-                content = os.pread(self._shards[shard].fileno(), length, offset)
-                chunks += _CHUNKS_DECODER.decode(content)
-            readings = join_readings(map(decode_chunk, chunks))
+            parts = [
+                _decode_rows(os.pread(self._shards[shard].fileno(), length, offset))
+                for _, shard, offset, length in entries[start:stop].tolist()
+            ]
             averager = StepAverager(self.header.step_seconds)
-            averager.add_readings(readings["timestamp_us"], readings["load_kw"])
+            if parts:
+                averager.add_readings(*map(np.concatenate, zip(*parts, strict=True)))
             histories.append(averager.build_history())
         return histories
 
@@ -87,9 +88,27 @@ def _open_shard(index_path: Path, descriptor: int, inode: int) -> BinaryIO:
     return path.open("rb", buffering=0)
 
 
-def encode_readings(readings: Readings) -> bytes:
-    starts = range(0, len(readings), _CHUNK_READINGS)
-    return msgpack.encode([encode_chunk(readings[start:][:_CHUNK_READINGS]) for start in starts])
+def encode_rows(timestamps_us: NDArray[np.int64], loads: NDArray[np.float32]) -> bytes:
+    """The count, the loads, and the runs of equal differences between the timestamps.
+
+    The runs' differences and lengths are deflated by byte plane. A regular series has few runs.
+    """
+    differences = timestamps_us.copy()
+    differences[1:] -= timestamps_us[:-1]
+    is_bound = np.ones(len(loads) + 1, np.bool_)
+    np.not_equal(differences[1:], differences[:-1], out=is_bound[1:-1])
+    (bounds,) = is_bound.nonzero()
+    runs = np.concatenate([differences[bounds[:-1]], bounds[1:] - bounds[:-1]])
+    planes = runs.view(np.uint8).reshape(2, -1, _TIMESTAMP_BYTES).mT.tobytes()
+    header = len(loads).to_bytes(_COUNT_BYTES)
+    return header + loads.tobytes() + zlib.compress(planes, zlib.Z_BEST_SPEED)
+
+
+def _decode_rows(content: bytes) -> Rows:
+    loads = np.frombuffer(content, np.float32, int.from_bytes(content[:_COUNT_BYTES]), _COUNT_BYTES)
+    planes = np.frombuffer(zlib.decompress(content[_COUNT_BYTES + loads.nbytes :]), np.uint8)
+    runs = planes.reshape(2, _TIMESTAMP_BYTES, -1).mT.copy().view(np.int64).reshape(2, -1)
+    return runs[0].repeat(runs[1]).cumsum(), loads
 
 
 def encode_head(header: Header, index: NDArray[np.void]) -> bytes:

@@ -10,8 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.readings.averaging import StepAverager, select_last_rows
-from meshfl.readings.log import READING_TYPE
+from meshfl.readings.averaging import RowBuffer, StepAverager
 
 # Bounds the memory of one further pass to about 250 MB.
 MAX_ROWS_PER_PASS = 4_000_000
@@ -39,14 +38,13 @@ def _rebuild_steps(
     averagers: Mapping[str, StepAverager], read_rows: Callable[[DeviceSteps], Iterable[DeviceRows]]
 ) -> None:
     for steps in _split_passes(averagers):
-        records: dict[str, bytearray] = defaultdict(bytearray)
+        buffers: dict[str, RowBuffer] = defaultdict(RowBuffer)
         for device_id, timestamps_us, loads in read_rows(steps):
             rows = np.isin(timestamps_us // averagers[device_id].step_us, steps[device_id])
-            records[device_id] += select_last_rows(timestamps_us[rows], loads[rows]).tobytes()
+            buffers[device_id].add_last_rows(timestamps_us[rows], loads[rows])
         for device_id, device_steps in steps.items():
-            readings = np.frombuffer(records[device_id], READING_TYPE)
             averagers[device_id].remove_steps(device_steps)
-            averagers[device_id].add_readings(readings["timestamp_us"], readings["load_kw"])
+            averagers[device_id].add_readings(*buffers[device_id].get_rows())
 
 
 def _split_passes(averagers: Mapping[str, StepAverager]) -> Iterator[DeviceSteps]:

@@ -11,20 +11,19 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.readings.averaging import select_last_rows
+from meshfl.readings.averaging import RowBuffer
 from meshfl.readings.decoded_file import (
     INDEX_TYPE,
     Header,
     compute_key,
     encode_head,
-    encode_readings,
+    encode_rows,
     read_source_version,
 )
 from meshfl.readings.files import open_reading_file, read_parquet_chunks, split_devices
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.forked_workers import map_in_forks
 from meshfl.readings.history_cache import MIN_CACHED_READINGS
-from meshfl.readings.log import READING_TYPE
 from meshfl.readings.tables import TableFile
 from meshfl.readings.time_range import find_time_range
 
@@ -90,13 +89,13 @@ def _decode_row_groups(
     groups: NDArray[np.int64],
 ) -> NDArray[np.void]:
     """Write the readings of each device in `groups`, and return their index entries."""
-    records: dict[str, bytearray] = defaultdict(bytearray)
+    buffers: dict[str, RowBuffer] = defaultdict(RowBuffer)
     for chunk in read_parquet_chunks(table, columns, groups.tolist()):
         for device_id, timestamps, loads in split_devices(table, chunk):
-            records[device_id] += select_last_rows(timestamps, loads).tobytes()
+            buffers[device_id].add_last_rows(timestamps, loads)
     entries, shard, offset = [], task_number % len(shards), task_number * _TASK_STRIDE_BYTES
-    for device_id, device_records in records.items():
-        content = encode_readings(np.frombuffer(device_records, READING_TYPE))
+    for device_id, buffer in buffers.items():
+        content = encode_rows(*buffer.get_rows())
         _write_content(shards[shard], content, offset)
         entries.append((compute_key(device_id), shard, offset, len(content)))
         offset += len(content)
