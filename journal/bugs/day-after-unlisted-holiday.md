@@ -10,5 +10,7 @@
 
 **Open.** During the holiday's afternoon, the next day's median can still be idle; only the interval and the mean allow for work. The same holds for a holiday right after a gap of weeks.
 Both are in `tests/learning/known_failures.toml`.
+After the gap, the holiday weighs about as much in the baseline as all earlier working days, so the deviation's level is 0 to 0.2. Where it is not 0, the perceptron
+still gives the network 98%. A fix therefore needs long gaps in the mixture's training.
 
 **Test.** `test_the_working_day_after_an_unlisted_holiday_is_not_idle`.

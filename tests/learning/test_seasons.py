@@ -112,3 +112,12 @@ def test_a_solar_site_that_resumes_near_zero_keeps_its_export(resumed_count):
 
 def test_a_solar_site_that_resumes_with_a_low_reading_keeps_its_export():
     assert compute_export_probability(1, load_factor=0.1) >= 0.1
+
+
+@pytest.mark.parametrize("resumed_count", [12, 60])
+def test_a_solar_site_that_resumes_with_an_outage_keeps_its_export(resumed_count):
+    assert compute_export_probability(resumed_count, load_factor=0) >= 0.1
+
+
+def test_a_low_day_after_the_gap_keeps_the_export_of_a_solar_site():
+    assert compute_export_probability(60, load_factor=0.1) >= 0.1

@@ -18,7 +18,7 @@ from tests.node.test_forecast_listing import create_application
 HOURS = np.arange(28 * 96) / 4 % 24
 
 
-def list_overloads(monkeypatch, histories, min_probability=0.5):
+def list_overloads(monkeypatch, histories):
     """Each device has a rating of 100 kW, and its forecast starts at midnight."""
     ratings_kw = {str(index): 100.0 for index in range(len(histories))}
     monkeypatch.setattr(RatingsFile, "load_ratings", lambda _: ratings_kw)
@@ -28,8 +28,7 @@ def list_overloads(monkeypatch, histories, min_probability=0.5):
     async def get_body():
         application = create_application(forecasting, asyncio.Semaphore(10_000))
         async with TestClient(TestServer(application)) as client:
-            path = f"/v1/overloads?min_probability={min_probability}"
-            return await (await client.get(path)).read()
+            return await (await client.get("/v1/overloads")).read()
 
     part = msgspec.json.decode(asyncio.run(get_body()), type=NodeOverloads)
     return merge_overloads([part], None).overloads
@@ -55,7 +54,7 @@ def test_an_overload_under_way_has_its_onset_at_the_first_step(monkeypatch):
 def test_an_overload_beyond_the_bound_is_listed_as_under_way(monkeypatch, newest_kw, direction):
     usual = np.where(HOURS // 1 == 19, 40.0, 20)
     histories = [np.append(usual[:-1], kw) for kw in (newest_kw, newest_kw / 2, 65535)]
-    (row,) = list_overloads(monkeypatch, histories, min_probability=0.1)
+    (row,) = list_overloads(monkeypatch, histories)
     assert (row.device_id, row.direction) == ("0", direction)
-    assert row.overload_probability < 0.5 and abs(row.peak_upper_kw) < 2 * 40
+    assert abs(row.peak_upper_kw) < 2 * 40
     assert row.onset == row.origin + timedelta(minutes=15)

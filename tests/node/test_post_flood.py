@@ -1,5 +1,6 @@
 """The memory of a real node that finds many large posts in one iteration of its event loop."""
 
+import json
 import re
 import resource
 import signal
@@ -7,6 +8,7 @@ import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -77,6 +79,20 @@ def test_simultaneous_large_posts_are_refused_without_buffering_them(create_flee
     assert client.send_request("POST", "/v1/readings", b"[]".ljust(MAX_BODY_BYTES))
     fleet.stop_node(0)
     assert "Traceback" not in fleet.read_log(0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the body is decoded all at once")
+def test_the_largest_post_takes_little_more_memory_than_its_body(create_fleet):
+    fleet = create_fleet(3, 1)
+    fleet.start_all()
+    process, client = fleet.processes[0], fleet.get_client(0)
+    path = f"/v1/devices/{fleet.get_device_id(0)}/readings"
+    times = (datetime.fromtimestamp(1_700_000_000 + 10 * index, UTC) for index in range(160_000))
+    rows = [{"timestamp": f"{time:%FT%TZ}", "load_kw": 1.5} for time in times]
+    body = json.dumps(rows, separators=(",", ":")).encode()
+    initial_bytes = psutil.Process(process.pid).memory_info().rss
+    client.send_request("POST", path, body)
+    assert read_peak_bytes(process) - initial_bytes < 1.5 * len(body)
 
 
 def test_paced_tls_reads_complete_every_request_and_close_every_socket(create_fleet):

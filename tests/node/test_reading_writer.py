@@ -619,3 +619,23 @@ async def test_a_post_of_several_journal_rows_survives_a_restart(tmp_path, monke
         await node.post_readings(0, timestamps[1:12_000], np.full(11_999, 2))
         expected = [0, *[2] * 11_999, *(index * (index % 2) for index in range(12_000, 15_000))]
         assert node.log.read_readings(0)["load_kw"].tolist() == expected
+
+
+@KNOWN_ISSUE
+@run_async
+async def test_late_readings_of_many_devices_delay_no_post_of_another(tmp_path):
+    devices = np.arange(1, 2001)
+    async with ReadingNode(tmp_path / "store", device_count=len(devices) + 1) as node:
+
+        def post_step(step_index):
+            timestamps = np.full(len(devices), FIRST_TIMESTAMP + 900 * step_index)
+            return node.post_readings(devices.tolist(), timestamps.tolist(), [1] * len(devices))
+
+        await post_step(8)
+        late_post = asyncio.create_task(post_step(0))
+        await asyncio.sleep(0)
+        await node.post_readings(0, [FIRST_TIMESTAMP], [1])
+        newest_window = node.buffer.build_repeated_window(int(devices[-1])).series
+        await late_post
+        # The small post is answered before the last late reading is applied.
+        assert np.isfinite(newest_window.values).sum() == 1

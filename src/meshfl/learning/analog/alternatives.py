@@ -87,8 +87,8 @@ def build_alternatives(
     is_generating = (history.scales < 0) | (regressions.quantiles[0, :, 0] < 0)
     reading_counts = count_steps(np.isfinite(days[:, -_SEASON_DAY_COUNT:]))
     is_known = ~is_generating | (count_steps(reading_counts > 0) >= _SEASON_DAY_COUNT / 2)
-    # But under half a day of readings shows no season, so the usual day is the best estimate.
-    is_known |= reading_counts.sum(1) < day_steps / 2
+    # But neither an outage nor under half a day of readings shows a season.
+    is_known |= (history.newest[:, 0] == 0) | (reading_counts.sum(1) < day_steps / 2)
     profile = np.sinh(regressions.profile)[..., None]
     medians = np.concatenate(
         [usual, profile + offsets[:, None], profile + daytime.offsets[..., None]], 2
