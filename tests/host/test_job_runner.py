@@ -10,7 +10,7 @@ JOB, NEXT_JOB = UpdateJob(None, 1, 0, 1), UpdateJob(None, 2, 0, 1)
 
 
 class DeferringRunner:
-    def start_job(self, workload, devices, run_job):
+    def start_job(self, workload, job, devices, run_job):
         future = Future()
         self.finish_job = lambda: future.set_result(run_job(workload))
         return future

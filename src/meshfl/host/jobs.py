@@ -1,7 +1,7 @@
 """Batches equal computations of different devices."""
 
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import Future
 from functools import partial
 from itertools import islice
@@ -25,11 +25,31 @@ _JOB_NAMES = {SignatureJob: "the signature", UpdateJob: "training", ScoreJob: "v
 _logger = logging.getLogger(__name__)
 
 
+class SlicedFuture(Future[Any]):
+    """Completes only through calls of `run_slice`, between which the host handles its events."""
+
+    def __init__(self, slices: Generator[None, None, Any]) -> None:
+        super().__init__()
+        self._slices = slices
+        self.run_slice()
+
+    def run_slice(self) -> None:
+        try:
+            next(self._slices)
+        except StopIteration as stop:
+            self.set_result(stop.value)
+
+
 class JobRunner(Protocol):
     def start_job(
-        self, workload: Workload, devices: Sequence[int], run_job: Callable[[Workload], Any], /
+        self,
+        workload: Workload,
+        job: Job,
+        devices: list[int],
+        run_job: Callable[[Workload], Any],
+        /,
     ) -> Future[Any] | None:
-        """Call `run_job` elsewhere with a copy of `workload`, or return None to leave it here."""
+        """Return the future result of `run_job(workload)`, or None to leave it to the caller."""
 
 
 class _RunningBatch(NamedTuple):
@@ -81,12 +101,19 @@ class JobQueue:
     def has_work(self) -> bool:
         if (running := self._running) is None:
             return bool(self.batches)
-        return self._has_ended(running) or any(type(job) is SignatureJob for job in self.batches)
+        return (
+            isinstance(running.future, SlicedFuture)
+            or self._has_ended(running)
+            or any(type(job) is SignatureJob for job in self.batches)
+        )
 
     def run_batch(self) -> list[tuple[int, Callback, Any]]:
         """Run the most urgent batch. Return each finished device with its callback and result."""
         if (running := self._running) and self._has_ended(running):
             return self._finish_running_batch(running)
+        if running and isinstance(running.future, SlicedFuture):
+            running.future.run_slice()
+            return self._finish_running_batch(running) if running.future.done() else []
         batch_size = self.workload.batch_size
         # Among equally urgent jobs, fuller batches go first, then older ones.
         job = min(
@@ -101,7 +128,7 @@ class JobQueue:
         operands = [entry[1] for entry in islice(self.batches[job].values(), batch_size)]
         run_job = partial(_isolate_errors, job=job, devices=devices, operands=operands)
         runner = None if type(job) is SignatureJob else self._runner
-        if runner and (future := runner.start_job(self.workload, devices, run_job)):
+        if runner and (future := runner.start_job(self.workload, job, devices, run_job)):
             self._running = running = _RunningBatch(self.workload, job, devices, operands, future)
             return self._finish_running_batch(running) if future.done() else []
         return self._finish_jobs(job, devices, run_job(self.workload))

@@ -16,12 +16,13 @@ import numpy as np
 
 from meshfl.learning import baseline
 from meshfl.learning.adaptation.adapter import ADAPTER_SIZE, apply_adapter, compute_network_digest
-from meshfl.learning.adaptation.objectives import compute_adapter_gradient, measure_network_losses
+from meshfl.learning.adaptation.objectives import stage_adapter_gradient, stage_network_losses
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import ADAPTER_PREFIX, Parameters
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.linear import PROFILE_INTERVAL_ROUNDS, LinearModel, is_initial_model
 from meshfl.learning.regression import clip_rows
+from meshfl.learning.stages import Stages, run_stages
 from meshfl.learning.window import LoadWindow, draw_private_noise
 from meshfl.protocol.caches import ROUND_CACHES
 from meshfl.protocol.records import HOLDER_COUNT
@@ -86,6 +87,12 @@ class RefinedLinearModel(LinearModel):
     def compute_minibatch_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
     ) -> Floats:
+        stages = self.stage_minibatch_updates(parameters, window, round_number, member_count)
+        return run_stages(stages)
+
+    def stage_minibatch_updates(
+        self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
+    ) -> Stages[Floats]:
         trains_adapter = (round_number - find_adapter_round(parameters)) % INTERVAL_ROUNDS == 0
         trains_output = round_number <= FIRST_ROUND or round_number % OUTPUT_INTERVAL_ROUNDS == 1
         if is_initial_model(parameters) or (trains_output and not trains_adapter):
@@ -100,7 +107,8 @@ class RefinedLinearModel(LinearModel):
         # Three bytes give a uniform number below 1.
         draws = (draw_private_noise(secrets, 3) + 1) * 127.5 @ 256.0 ** np.arange(-3, 0)
         for row in np.flatnonzero(draws * member_count < CONTRIBUTOR_COUNT).tolist():
-            gradient = compute_adapter_gradient(
+            yield
+            gradient = yield from stage_adapter_gradient(
                 Forecaster(self, parameters), window, row, round_number
             )
             if gradient.any():
@@ -126,6 +134,11 @@ class RefinedLinearModel(LinearModel):
         return {**parameters, self.adapter_name: adapter, _STEP_TENSOR: np.array([step_count + 1])}
 
     def score_candidates(self, candidates: Sequence[Parameters], window: LoadWindow) -> Floats:
+        return run_stages(self.stage_candidate_scores(candidates, window))
+
+    def stage_candidate_scores(
+        self, candidates: Sequence[Parameters], window: LoadWindow
+    ) -> Stages[Floats]:
         """Raise each loss by the share that its adapter adds to the first model's served error.
 
         Only differences between models decide anything, so equal adapters cost no forecast.
@@ -137,7 +150,8 @@ class RefinedLinearModel(LinearModel):
             networks = list(map(self.build_network_parameters, distinct.values()))
             columns = list(map(list(distinct).index, keys))
             for row in range(len(losses)):
-                errors = measure_network_losses(
+                yield
+                errors = yield from stage_network_losses(
                     Forecaster(self, candidates[0]), networks, window, row
                 )
                 # A few origins can all be easy, which would magnify any change.

@@ -42,7 +42,7 @@ from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.staleness import find_stale_causes
-from meshfl.node.model_thread import ModelThread
+from meshfl.node.job_runner import NodeJobRunner
 from meshfl.node.neighbor_contact import is_tree_neighbor
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.renewals import Renewals
@@ -450,7 +450,7 @@ class Node:
             incarnations=self.changes.incarnations,
             load_workload=self.forecasting.replace_workload if self.forecasting else None,
             run_trial=start_trial if self.forecasting else None,
-            job_runner=ModelThread(lambda: self.driver.schedule_slice()),
+            job_runner=NodeJobRunner(lambda: self.driver.schedule_slice()),
             verify_weather=self.credentials.verify_relayed_weather,
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,

@@ -73,11 +73,14 @@ class PacedWorkload(ForecastWorkload):
     ) -> list[bytes | None]:
         start_time = time.monotonic()
         updates = super().compute_updates(devices, model, round_number, member_count)
+        self.adapt_batch_size(len(devices), time.monotonic() - start_time)
+        return updates
+
+    def adapt_batch_size(self, device_count: int, update_seconds: float) -> None:
         if not self.is_pacing():
             self.batch_size = self._full_batch_size
-        elif len(devices) == self.batch_size:
-            size = len(devices) * TARGET_BATCH_SECONDS / (time.monotonic() - start_time)
-            size = min(size, math.ceil(MAX_BATCH_GROWTH * len(devices)))
+        elif device_count == self.batch_size:
+            size = device_count * TARGET_BATCH_SECONDS / update_seconds
+            size = min(size, math.ceil(MAX_BATCH_GROWTH * device_count))
             size = max(size, MIN_BATCH_FRACTION * self._full_batch_size, 1)
             self.batch_size = min(round(size), self._full_batch_size)
-        return updates

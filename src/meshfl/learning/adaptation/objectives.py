@@ -15,6 +15,7 @@ from meshfl.learning.codec import Parameters
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.guard import compute_pinball_losses
 from meshfl.learning.model import flatten_parameters
+from meshfl.learning.stages import Stages
 from meshfl.learning.window import LoadWindow
 
 # The examples of a gradient. The events keep the network robust while it adapts to clean readings.
@@ -28,9 +29,9 @@ VALIDATION_EXAMPLE_COUNT = 2 * CHUNK_SIZE
 _PINBALL_WEIGHT = 0.7
 
 
-def compute_adapter_gradient(
+def stage_adapter_gradient(
     version: Forecaster, window: LoadWindow, row: int, round_number: int
-) -> Floats:
+) -> Stages[Floats]:
     """Return the contribution of one device, whose norm is bounded. It is 0 without any origin."""
     sampler = ExampleSampler(version, window, row, round_number)
     is_allowed = ~window.get_validation_origins()
@@ -38,14 +39,19 @@ def compute_adapter_gradient(
         return np.zeros(ADAPTER_SIZE, np.float32)
     network = version.model.build_network_parameters(version.parameters)
 
-    def compute_loss_gradient(examples: Examples) -> Floats:
+    def stage_loss_gradient(examples: Examples) -> Stages[Floats]:
+        yield
         weights = sampler.draw_secret_weights(len(examples.targets))
-        return project_gradients(compute_gradients(network, examples, weights)[1])
+        gradient = project_gradients(compute_gradients(network, examples, weights)[1])
+        yield
+        return gradient
 
     event_origins = sampler.draw_origins(is_allowed, 1).repeat(EVENT_EXAMPLE_COUNT)
-    event_gradient = compute_loss_gradient(sampler.draw_event_examples(event_origins))
-    chunks = map(compute_loss_gradient, sampler.iterate_clean_examples(origins))
-    clean_gradient = np.mean(list(chunks), axis=0)
+    event_gradient = yield from stage_loss_gradient(sampler.draw_event_examples(event_origins))
+    gradients = []
+    for stages in map(stage_loss_gradient, sampler.iterate_clean_examples(origins)):
+        gradients.append((yield from stages))
+    clean_gradient = np.mean(gradients, axis=0)
     return np.asarray(
         EVENT_WEIGHT * _normalize_gradient(event_gradient)
         + (1 - EVENT_WEIGHT) * _normalize_gradient(clean_gradient),
@@ -57,9 +63,9 @@ def _normalize_gradient(gradient: Floats) -> Floats:
     return gradient / np.float32(max(float(np.linalg.norm(gradient)), CLIP_NORM))
 
 
-def measure_network_losses(
+def stage_network_losses(
     expert: Forecaster, networks: Sequence[Parameters], window: LoadWindow, row: int
-) -> Floats:
+) -> Stages[Floats]:
     """Return one device's loss under each network, on the same validation origins."""
     # On fixed origins, an old version that was lucky there would remain the best one for long.
     seed = zlib.crc32(flatten_parameters(expert.parameters).tobytes())
@@ -67,8 +73,10 @@ def measure_network_losses(
     origins = sampler.draw_origins(window.get_validation_origins(), VALIDATION_EXAMPLE_COUNT)
     totals = np.zeros(len(networks), np.float32)
     for inputs, targets, *_ in sampler.iterate_clean_examples(origins):
+        yield
         forecasts = np.array([apply_network(network, inputs)[0] for network in networks])
         errors = np.nan_to_num(targets[..., None] - forecasts)
         losses = compute_pinball_losses(errors).mean(axis=-1)
         totals += losses @ (np.abs(inputs.scales) * sampler.draw_secret_weights(len(targets)))
+        yield
     return totals * np.float32(_PINBALL_WEIGHT / VALIDATION_EXAMPLE_COUNT)

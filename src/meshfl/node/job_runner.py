@@ -1,23 +1,31 @@
-"""Runs the jobs of a custom model in a thread, so that a slow or hung one does not block its node.
+"""Runs a node's updates and scores so that none blocks its event loop, with equal results.
 
-The thread reads only copies of the readings, and has its own instance of the model. The event loop
-waits for a quick job, so only a job of over MAX_WAIT_SECONDS runs beside the node's forecasts.
+A built-in model's job pauses between its stages. For example, one gradient of the network takes
+100 ms, in ten stages. A custom model's job runs in a thread, which reads only copies of the
+readings and has its own instance of the model. The event loop waits for a quick one, so only a job
+of over MAX_WAIT_SECONDS runs beside the node's forecasts.
 """
 
 import asyncio
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from dataclasses import replace
-from typing import TypeVar
+from typing import Any, TypeVar
 
+from meshfl.host.jobs import SlicedFuture
 from meshfl.learning.registry import BUILT_IN_MODELS
+from meshfl.learning.stages import Stages
 from meshfl.node.paced_workload import PacedWorkload
+from meshfl.protocol.effects import Job, ScoreJob, UpdateJob
 from meshfl.protocol.workload import MODEL_ERRORS, Workload
 from meshfl.readings.series import SeriesBatch
 
 MAX_WAIT_SECONDS = 0.25
+# A slice ends with the first stage after this time. The former exceeds a usual batch.
+SLICE_SECONDS, PACED_SLICE_SECONDS = 0.04, 0.004
 
 T = TypeVar("T")
 
@@ -44,7 +52,7 @@ class DetachedWorkload(PacedWorkload):
                 yield [members[row] for row in rows], replace(batch, values=batch.values[rows])
 
 
-class ModelThread:
+class NodeJobRunner:
     """Implements host.jobs.JobRunner. Create it inside a running event loop."""
 
     def __init__(self, schedule_slice: Callable[[], None]) -> None:
@@ -52,10 +60,17 @@ class ModelThread:
         self._workload: DetachedWorkload | None = None
 
     def start_job(
-        self, source: Workload, devices: Sequence[int], run_job: Callable[[Workload], T]
-    ) -> Future[T] | None:
-        if not isinstance(source, PacedWorkload) or source.settings.model in BUILT_IN_MODELS:
+        self, workload: Workload, job: Job, devices: list[int], run_job: Callable[[Workload], Any]
+    ) -> Future[Any] | None:
+        if not isinstance(workload, PacedWorkload):
             return None
+        if workload.settings.model in BUILT_IN_MODELS:
+            return SlicedFuture(_run_slices(workload, job, devices, run_job))
+        return self._start_thread(workload, devices, run_job)
+
+    def _start_thread(
+        self, source: PacedWorkload, devices: list[int], run_job: Callable[[Workload], T]
+    ) -> Future[T] | None:
         try:
             if self._workload is None or self._workload.source is not source:
                 self._workload = DetachedWorkload(source)
@@ -82,3 +97,34 @@ class ModelThread:
         # The loop is closed if the node has stopped meanwhile.
         with suppress(RuntimeError):
             self._loop.call_soon_threadsafe(self._schedule_slice)
+
+
+def _run_slices(
+    workload: PacedWorkload, job: Job, devices: list[int], run_job: Callable[[Workload], Any]
+) -> Stages[Any]:
+    stages: Stages[Any]
+    if isinstance(job, ScoreJob):
+        stages = workload.stage_scores(devices, job.models)
+    elif isinstance(job, UpdateJob) and not job.gossip_step:
+        stages = workload.stage_updates(devices, job.model, job.round, job.member_count)
+    else:
+        return run_job(workload)
+    total_seconds = 0.0
+    while True:
+        start_time = time.monotonic()
+        deadline = start_time + (PACED_SLICE_SECONDS if workload.is_pacing() else SLICE_SECONDS)
+        try:
+            next(stages)
+            while time.monotonic() < deadline:
+                next(stages)
+        except StopIteration as stop:
+            if isinstance(job, UpdateJob):
+                total_seconds += time.monotonic() - start_time
+                workload.adapt_batch_size(len(devices), total_seconds)
+            return stop.value
+        except MODEL_ERRORS:
+            break
+        total_seconds += time.monotonic() - start_time
+        yield
+    # This finds the devices that cause the error.
+    return run_job(workload)
