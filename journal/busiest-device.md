@@ -91,7 +91,7 @@ So only the first kind depends on the tree. Three changes were built, each by it
 | H | | 100 | 63 | 6.5 | 7.3 | 33.5 | 292 | 7.3 |
 | J | | 94 | 60 | 5.7 | 8.5 | 21.6 | 184 | 8.5 |
 
-**None is kept.** They are `lower_load_limit.patch`, `probe_budget.patch` and `dialer_retransmission.patch` under `experiments/`. None ran the tests or a fault campaign.
+**H and I are not kept.** They are `lower_load_limit.patch` and `probe_budget.patch` under `experiments/`. J was adopted later. None ran the tests or a fault campaign.
 
 - H lowers the ratio mostly by raising the mean, by 7 to 14% in a steady interval, and delays the first model by 4 to 10%. Its 7.3 at 12,500 devices meets the target with the same busiest device
   and over twice the mean. The ratio rewards waste, so read it with the kB.

@@ -18,12 +18,13 @@ def create_radios():
     return Radios(PROFILE, 0.065)
 
 
-def create_medium(name):
+def create_medium(name, stopped_index=None):
     """Return a medium for a triangle of devices, and the bytes that it charges to each."""
     medium, sent_bytes = Medium(LINK_PROFILES[name].radio, 0.065, seed=0), Counter()
     medium.host = SimpleNamespace(
         specs={i: DeviceSpec(i, str(i), tuple({0, 1, 2} - {i}), i) for i in range(3)},
         add_wire_bytes=lambda index, byte_count: sent_bytes.update({index: byte_count}),
+        get_device=lambda index: None if index == stopped_index else object(),
     )
     return medium, sent_bytes
 
@@ -75,6 +76,20 @@ def test_a_handshake_delays_the_first_frame_and_is_charged_once_to_both_ends():
     assert sent_bytes == {0: sum(flights[::2]), 1: sum(flights[1::2])}
     expected_seconds = sum(flights) * BYTE_SECONDS + FRAME_SECONDS + (len(flights) + 1) * 0.065
     assert get_delay(medium, 0, 1) == pytest.approx(expected_seconds)
+
+
+def test_a_stopped_device_sends_no_handshake_flight():
+    medium, sent_bytes = create_medium("wisun-150", stopped_index=1)
+    medium.open_session(0, 1, 0.0)
+    assert sent_bytes.keys() == {0}
+
+
+def test_the_acceptor_of_a_handshake_repeats_a_flight_only_when_the_dialer_does(monkeypatch):
+    medium, sent_bytes = create_medium("wisun-150")
+    monkeypatch.setattr(medium, "_is_frame_lost", lambda source, *_: source == 1)
+    medium.open_session(0, 1, 0.0)
+    flights = [size + PROFILE.header_bytes for size in PROFILE.handshake_flight_bytes]
+    assert sent_bytes == {0: 2 * flights[0], 1: 2 * flights[1]}
 
 
 def test_interference_occupies_the_radio_of_a_third_device():

@@ -70,7 +70,10 @@ class Medium:
         return () if self._is_frame_lost(source, target, size_bytes, now + delay) else (delay,)
 
     def open_session(self, source: int, target: int, now: float) -> None:
-        """Charge a whole handshake now, even if `target` is dead, unless one is under way."""
+        """Charge a whole handshake now, unless one is under way.
+
+        `source` pays for its flights even if `target` has stopped, which its node may not know.
+        """
         handshakes = self._handshakes
         while handshakes and handshakes[oldest := next(iter(handshakes))][0] + REDIAL_SECONDS < now:
             del handshakes[oldest]
@@ -112,18 +115,23 @@ class Medium:
             for _ in range(1 if now < end_time + DIAL_DEMAND_SECONDS else 2):
                 self._send_flight(source, target, self._profile.handshake_flight_bytes[0], now, now)
 
-    def _run_handshake(self, sender: int, receiver: int, now: float) -> Handshake:
+    def _run_handshake(self, dialer: int, acceptor: int, now: float) -> Handshake:
+        """Only the dialer has a timer. The acceptor answers each flight that it receives."""
         time, deadline = now, now + DIAL_DEMAND_SECONDS
-        for size_bytes in self._profile.handshake_flight_bytes:
+        sizes = self._profile.handshake_flight_bytes
+        for request_bytes, answer_bytes in zip(sizes[::2], sizes[1::2], strict=True):
             timeout_seconds = FLIGHT_TIMEOUT_SECONDS
-            time = self._send_flight(sender, receiver, size_bytes, time, now)
-            while self._is_frame_lost(sender, receiver, size_bytes, time):
-                if time + timeout_seconds >= deadline:
+            while True:
+                time = sent_time = self._send_flight(dialer, acceptor, request_bytes, time, now)
+                if not self._is_frame_lost(dialer, acceptor, request_bytes, time):
+                    time += self._hop_seconds
+                    time = self._send_flight(acceptor, dialer, answer_bytes, time, now)
+                    if not self._is_frame_lost(acceptor, dialer, answer_bytes, time):
+                        break
+                if (time := sent_time + timeout_seconds) >= deadline:
                     return Handshake(deadline, succeeds=False)
-                time = self._send_flight(sender, receiver, size_bytes, time + timeout_seconds, now)
                 timeout_seconds = min(2 * timeout_seconds, MAX_FLIGHT_TIMEOUT_SECONDS)
             time, deadline = time + self._hop_seconds, now + REDIAL_SECONDS
-            sender, receiver = receiver, sender
         return Handshake(time, succeeds=True)
 
     def _send_flight(
@@ -142,7 +150,7 @@ class Medium:
     def _charge_device(self, device: int, airtime: float, sent_bytes: int, now: float) -> float:
         if device not in self.host.specs:
             self.radios.remote_charges.append((device, airtime, sent_bytes))
-        elif sent_bytes:
+        elif sent_bytes and self.host.get_device(device):
             self.host.add_wire_bytes(device, sent_bytes)
         return self.radios.charge_airtime(device, airtime, now)
 
