@@ -1,4 +1,7 @@
+import math
 from unittest.mock import Mock
+
+import pytest
 
 from meshfl.mesh.field_tree import FieldTree
 from meshfl.mesh.repair import Repair
@@ -56,3 +59,19 @@ def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_ele
     tree.handle_beacon(orphan, build_beacon(tree_id=1, term=1))
     assert waves.position.tree_id == 2
     port.send.assert_called_with(orphan, PathRequest(tree_id=1, level_limit=0.0))
+
+
+@pytest.mark.parametrize("has_parent_resumed", [False, True])
+def test_a_path_that_arrives_after_the_search_is_taken_while_the_parent_stalls(has_parent_resumed):
+    port, on_finished, parent, candidate = Mock(get_time=lambda: 0.0), Mock(), 1, 2
+    port.get_silence_seconds.return_value = math.inf
+    waves = Waves(port, hop_seconds=0.065)
+    waves.position.enter_tree(tree_id=1, parent=parent, level=5.0)
+    repair = Repair(port, waves, Mock(), 1, on_finished, may_detour=lambda: False)
+    repair.search_parent([candidate])
+    port.call_later.call_args.args[1]()
+    on_finished.assert_called_once_with(None)
+    if has_parent_resumed:
+        repair.end_search()
+    repair.handle_reply(candidate, PathReply(tree_id=1, level_limit=5.0, level=4.0))
+    on_finished.assert_called_with(None if has_parent_resumed else candidate)

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from meshfl.mesh.backoff import BACKOFF_FACTOR
 from meshfl.mesh.load import can_carry
 from meshfl.mesh.neighbors import CANDIDATE_BATCH_SIZE, Neighbors
-from meshfl.mesh.position import ORPHANED
+from meshfl.mesh.position import ATTACHED, ORPHANED
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import DetourRequest, PathReply, PathRequest
@@ -73,6 +73,7 @@ class Repair:
     __slots__ = (
         "_deferred",
         "_detour",
+        "_expired_search",
         "_may_detour",
         "_neighbors",
         "_on_finished",
@@ -99,6 +100,9 @@ class Repair:
         self._on_finished = on_finished
         self._may_detour = may_detour
         self._search: _Search | None = None
+        # The failed search of a device that keeps its stalled or stopping parent for now. A path
+        # that arrives late, as after a handshake with a lost flight, is still taken.
+        self._expired_search: _Search | None = None
         # By level limit.
         self._deferred: dict[float, _Deferred] = {}
         # The level limit and the index of the orphan for which this device seeks a path.
@@ -114,6 +118,7 @@ class Repair:
     ) -> None:
         """Ask `candidates` in order. If `load` is not 0, only one with that capacity accepts."""
         request = PathRequest(self._tree_id, self._waves.position.level, load)
+        self._expired_search = None
         self._search = _Search(candidates[::-1], request, self._port.get_time(), needs_gain)
         # A reversal lowers the level, perhaps below limits for which other orphans are waiting.
         for limit in [limit for limit in self._deferred if limit >= request.level_limit]:
@@ -138,10 +143,10 @@ class Repair:
         return self._search is not None
 
     def end_search(self) -> None:
-        self._search = None
+        self._search = self._expired_search = None
 
     def leave_tree(self) -> None:
-        self._search = None
+        self.end_search()
         for limit in list(self._deferred):
             self._answer_deferred(limit, is_broken=True)
 
@@ -175,7 +180,7 @@ class Repair:
             self._answer_deferred(limit, reply.is_broken)
         if self._detour and self._detour[0] == limit and not reply.is_broken:
             self._take_detour(source, reply.level, *self._detour)
-        search = self._search
+        search = self._search or self._expired_search
         if search is None or source not in search.awaited or limit != search.request.level_limit:
             return
         if reply.level < waves.position.level and not reply.is_broken:
@@ -267,7 +272,11 @@ class Repair:
             self._finish_search(None)
 
     def _finish_search(self, parent: int | None) -> None:
-        self._search, former_parent = None, self._waves.position.parent
+        search, former_parent = self._search, self._waves.position.parent
+        has_expired = parent is None and self.is_replacing_parent()
+        self.end_search()
+        if has_expired and self._waves.position.state is ATTACHED:
+            self._expired_search = search
         self._on_finished(parent)
         if self._waves.position.parent != former_parent:
             for limit in self._deferred:
