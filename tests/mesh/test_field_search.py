@@ -11,9 +11,10 @@ from pyroaring import BitMap
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.mesh.contact import MIN_BATCH_DELAY_SECONDS, NeighborContact
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
-from meshfl.mesh.neighbors import is_absent
+from meshfl.mesh.neighbors import Neighbors, is_absent
 from meshfl.mesh.pacing import Pacer
 from meshfl.mesh.waves import Waves
+from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -142,3 +143,42 @@ def test_a_census_before_a_long_pause_lists_every_gap_of_a_fragmented_tree():
 
 def test_a_tree_with_too_many_gaps_for_a_census_searches_all_indexes():
     assert list_unsearched_indexes(BitMap(range(0, 2000, 4))) == [BitMap()] * 3
+
+
+def create_contact():
+    """Return the search of device 5 with the silent neighbors 0 to 9, its timers and contacts."""
+    port = Mock(index=5, get_time=lambda: 0.0, get_silence_seconds=lambda _: math.inf)
+    spec = DeviceSpec(5, "d5", (*range(5), *range(6, 10)), 5)
+    neighbors, timers, contacted = Neighbors(spec, Waves(port, hop_seconds=0.065)), [], []
+    neighbors.links.update(dict.fromkeys(spec.neighbors))
+    port.call_later = lambda seconds, callback: timers.append((seconds, callback))
+    return NeighborContact(port, neighbors, contacted.append, lambda: 900), timers, contacted
+
+
+def test_a_device_that_a_census_with_a_quorum_lists_searches_no_neighbor():
+    contact, timers, _ = create_contact()
+    contact.search_absent((3, 10), has_quorum=True)
+    assert timers == []
+
+
+def test_a_listed_device_without_a_quorum_continues_its_former_search():
+    contact, timers, contacted = create_contact()
+    contact.search_absent((0, 2), has_quorum=False)
+    contact.search_absent((3, 10), has_quorum=False)
+    timers[0][1]()
+    assert sorted(contacted) == [0, 1]
+
+
+def test_a_listed_device_without_a_former_search_waits_one_pass_for_a_current_list():
+    contact, timers, contacted = create_contact()
+    contact.search_absent((3, 10), has_quorum=False)
+    contact.search_absent((8, 10), has_quorum=False)
+    assert [seconds for seconds, _ in timers] == [450, MIN_BATCH_DELAY_SECONDS]
+    timers[1][1]()
+    assert sorted(contacted) == [8, 9]
+
+
+def test_a_list_of_all_indexes_starts_a_search_without_delay():
+    contact, timers, _ = create_contact()
+    contact.search_absent((0, MAX_DEVICE_COUNT), has_quorum=False)
+    assert [seconds for seconds, _ in timers] == [MIN_BATCH_DELAY_SECONDS]

@@ -22,8 +22,9 @@ from functools import partial
 
 from meshfl.mesh.backoff import Backoff
 from meshfl.mesh.monitor import MAX_POLL_SECONDS, PROBE_SECONDS
-from meshfl.mesh.neighbors import CANDIDATE_BATCH_SIZE, Neighbors
+from meshfl.mesh.neighbors import CANDIDATE_BATCH_SIZE, Neighbors, is_absent
 from meshfl.protocol.effects import Port
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 # Exceeds the first 3 pauses of a root without a quorum, in which ordinary elections end.
 MIN_BATCH_DELAY_SECONDS = 10.0
@@ -95,11 +96,21 @@ class NeighborContact:
             self._schedule_batch(self._compute_pass_seconds())
 
     def search_absent(self, absent_bounds: Sequence[int], *, has_quorum: bool) -> None:
-        """With a quorum, one pass suffices: the absent devices probe after their pause."""
+        """With a quorum, one pass suffices: the absent devices probe after their pause.
+
+        A list that names this device predates its join, and probably that of its neighbors. It
+        serves only a device without a quorum that has no other list for the time of a pass.
+        """
+        is_stale = self._is_stale(absent_bounds)
+        if is_stale and (has_quorum or self._absent_bounds):
+            return
         is_new = not self._absent_bounds or self._has_quorum != has_quorum
+        is_new |= self._is_stale(self._absent_bounds)
         self._absent_bounds, self._has_quorum = absent_bounds, has_quorum
         self._census_time = self._port.get_time()
-        if is_new:
+        if is_stale:
+            self._start_pass(self._compute_pass_seconds())
+        elif is_new:
             self._start_pass(PROBE_SECONDS if has_quorum else MIN_BATCH_DELAY_SECONDS)
         elif self._batch_time == math.inf:
             self._schedule_batch(MIN_BATCH_DELAY_SECONDS)
@@ -107,6 +118,10 @@ class NeighborContact:
     def handle_quorum(self) -> None:
         if not self._has_quorum:
             self._absent_bounds = ()
+
+    def _is_stale(self, absent_bounds: Sequence[int]) -> bool:
+        is_selective = tuple(absent_bounds) != (0, MAX_DEVICE_COUNT)
+        return is_selective and is_absent(absent_bounds, self._port.index)
 
     def _start_pass(self, delay_seconds: float) -> None:
         self._contacted.clear()
