@@ -11,6 +11,7 @@ from tests.support.simulated_fleet import (
     check_promises,
     collect_entries,
     cut_off_nodes,
+    find_smallest_cluster,
     set_running,
     start_simulation,
 )
@@ -154,3 +155,29 @@ def test_a_crashed_node_on_a_busy_radio_is_ready_before_the_next_round(monkeypat
         simulation.run_for(1000)
         restart_node(simulation, 33)
         run_until_ready(simulation, 33, timeout_seconds=200)
+
+
+def test_a_busy_radio_repeats_an_incomplete_round_once_until_the_tree_grows(monkeypatch):
+    monkeypatch.setattr("meshfl.mesh.cadence.ROUND_DUTY_CYCLE", 0.001)
+    fleet = LightFleet(40, 40, 2, round_interval_seconds=900)
+    with start_simulation(fleet, "wisun-150") as simulation:
+        simulation.run_for(500)
+        [root] = [
+            index for host in simulation.get_hosts().values() for index in host.get_proposers()
+        ]
+        members = [index for index in find_smallest_cluster(simulation)[1] if index != root]
+        stopped = members[: len(members) // 2 + 2]
+        set_running(simulation, stopped, False)
+        other = min(set(range(40)) - {root, *stopped})
+        epochs = set()
+        for _ in range(20):
+            # Each restart requests a round.
+            restart_node(simulation, int(simulation.plan.placement.device_nodes[other]))
+            epochs |= {entry.event.epoch for entry in collect_entries(simulation, 100)}
+        # The regular rounds at about 900 s and 2,025 s, and one repeat between them.
+        assert len(epochs) == 3
+        while not collect_entries(simulation, 10):
+            assert simulation.time < 3600
+        set_running(simulation, stopped, True)
+        assert collect_entries(simulation, 300)
+    check_promises(simulation)

@@ -28,7 +28,8 @@ IDLE_CENSUS_COUNT = 8
 # A long round is thus never early. It would precede the keepalives, and miss most of a deep tree.
 ROUND_DUTY_CYCLE = 0.04
 # During a rollout, rounds are this share of the interval apart, whatever the bucket holds. A round
-# that left a cluster without a version may be repeated as soon.
+# that left a cluster without a version may be repeated as soon, once until the tree grows: the
+# cluster's majority may be behind a cut.
 SHORT_INTERVAL_SHARE = 0.25
 
 
@@ -45,6 +46,8 @@ class Cadence(ABC):
         self._interval_seconds, self.max_delay_seconds = 0.0, self.min_ceiling_seconds
         # No round starts early before this time.
         self.early_round_time = -math.inf
+        # From this time on, growth may repeat the newest round. Infinite if that was complete.
+        self.repeat_time = math.inf
 
     @abstractmethod
     def set_round_interval(self, seconds: float) -> None: ...
@@ -56,6 +59,10 @@ class Cadence(ABC):
     @abstractmethod
     def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
         """Account for the round that was decided. `is_complete`: each cluster got a version."""
+
+    @abstractmethod
+    def handle_growth(self) -> None:
+        """The tree has notably more devices than at any time since just before the newest round."""
 
     def announce_pause(self, pause_seconds: float) -> int:
         """Record the pause of a census. Return how many rounds an idle device may have missed."""
@@ -82,6 +89,9 @@ class StreamCadence(Cadence):
     def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
         """Stream links put no limit on early rounds."""
 
+    def handle_growth(self) -> None:
+        """Stream links put no limit on repeated rounds."""
+
     def compute_idle_seconds(self, change_time: float) -> float:
         busy_seconds = self._runner.census_seconds / IDLE_DUTY_CYCLE
         # The interval doubles while nothing changes.
@@ -107,6 +117,7 @@ class FieldCadence(Cadence):
         self._rollout_time = -math.inf
         # By the keepalive time of each announced pause, the rounds that have started before it.
         self._early_round_counts: dict[float, int] = {}
+        self._may_repeat = True
 
     def set_round_interval(self, seconds: float) -> None:
         self._interval_seconds = seconds
@@ -149,10 +160,17 @@ class FieldCadence(Cadence):
         self._empty_time = min(empty_time, now + interval_seconds)
         is_affordable = cost_seconds <= interval_seconds
         self.early_round_time = self._empty_time + cost_seconds if is_affordable else math.inf
-        if not is_complete:
-            retry_time = start_time + SHORT_INTERVAL_SHARE * interval_seconds
-            self.early_round_time = min(self.early_round_time, retry_time)
+        repeat_seconds = math.inf if is_complete else SHORT_INTERVAL_SHARE * interval_seconds
+        self.repeat_time = start_time + repeat_seconds
+        if self._may_repeat:
+            self.early_round_time = min(self.early_round_time, self.repeat_time)
+        # An epoch that the next follows at once, such as a new partition, uses no repeat.
+        self._may_repeat = is_complete or (self._may_repeat and next_start_time <= now)
         self._runner.round_seconds = max(now, next_start_time) - start_time
+
+    def handle_growth(self) -> None:
+        self._may_repeat = True
+        self.early_round_time = min(self.early_round_time, self.repeat_time)
 
     def compute_idle_seconds(self, change_time: float) -> float:
         return math.inf
