@@ -183,6 +183,11 @@ def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
     return selected
 
 
+def list_intact_versions(rows: Mapping[bytes, bytes]) -> Iterator[Version]:
+    keys = (key for key in rows if key.startswith(_VERSION_PREFIX))
+    return (msgpack.decode(rows[key], type=Version) for key in keys)
+
+
 def list_intact_heads(rows: Mapping[bytes, bytes]) -> Iterator[tuple[bytes, bytes | None]]:
     """Yield the encoded head and rival of each state in a damaged store, oldest first."""
 

@@ -22,13 +22,7 @@ from meshfl.archive.holder_rule import (
     list_deciding_rounds,
 )
 from meshfl.archive.salvaged_head import SALVAGED_HEAD_KEY, read_salvaged_head
-from meshfl.archive.save_ledger import (
-    UNSAVED_KEY,
-    SaveLedger,
-    is_saved,
-    list_new_heads,
-    list_unsaved_rounds,
-)
+from meshfl.archive.save_ledger import SaveLedger, is_saved, list_new_heads
 from meshfl.archive.wire.messages import ArchivedVersion, VersionQuery
 from meshfl.archive.wire.reports import SaveAck
 from meshfl.archive.wire.round_coverage import RoundCoverage, decode_rounds
@@ -56,8 +50,6 @@ class NodeArchive:
         self._candidates = {c.version: c for c in layout.list_candidates(store)}
         self._device_ids.update(candidate.device_id for candidate in self._candidates.values())
         self._salvaged_head = read_salvaged_head(store)
-        if self._salvaged_head and store.read_value(UNSAVED_KEY) is None:
-            self._rebuild_ledger(self._salvaged_head.decode_epoch())
         self._newest_versions: dict[str, Version] = {}
         # The device that speaks for the archive, and the newest head for which it has done so.
         self.owner_index: int | None = None
@@ -112,6 +104,9 @@ class NodeArchive:
         replicated_ids = epoch.replicated_ids.get(self._location, ())
         self._check_salvaged_head(epoch)
         self._ledger.add_epoch(epoch)
+        for cluster_id, round_number in self._ledger.take_lost_rounds():
+            for archived in self._read_chain(cluster_id, BitMap([round_number])):
+                self._ledger.add_unsaved_version(archived.version, archived.holders)
         if state.accepted is not None and self._candidates:
             self._add_accepted_record(state.accepted)
         for candidate in list(self._candidates.values()):
@@ -219,12 +214,6 @@ class NodeArchive:
             index = epoch.cluster_indexes.get(head.cluster_id)
             loss = None if index is None else epoch.record.clusters[index].validation_loss
             self.add_versions([ArchivedVersion(head, holders, loss, model)])
-
-    def _rebuild_ledger(self, epoch: Epoch) -> None:
-        """A repair may have lost the ledger's row, so only `epoch` shows a round as saved."""
-        for cluster_id, rounds in list_unsaved_rounds(epoch).items():
-            for archived in self._read_chain(cluster_id, BitMap(rounds)):
-                self._ledger.add_unsaved_version(archived.version, archived.holders)
 
     def _check_salvaged_head(self, epoch: Epoch) -> None:
         """Delete the versions and candidates of a repaired store that `epoch` shows as forked."""

@@ -11,6 +11,7 @@ from dataclasses import replace
 from msgspec import Struct, msgpack
 
 from meshfl.archive import layout
+from meshfl.archive.save_ledger import UNSAVED_KEY, rebuild_pending_masks
 from meshfl.consensus.forks import is_conflicting
 from meshfl.protocol.records import (
     NO_EPOCH,
@@ -33,8 +34,14 @@ class SalvagedHead(Struct, frozen=True, array_like=True):
         """Return the epoch without its parts."""
         record = decode_epoch_record(self.encoded_record)
         epoch_hash, branch_id = compute_hash(self.encoded_record), record.lineage.get_branch_id()
+        rounds = {e.head.cluster_id: e.head.round for e in record.clusters if e.head.round}
         return replace(
-            NO_EPOCH, number=record.number, hash=epoch_hash, record=record, branch_id=branch_id
+            NO_EPOCH,
+            number=record.number,
+            hash=epoch_hash,
+            record=record,
+            branch_id=branch_id,
+            last_rounds=dict(record.final_rounds) | rounds,
         )
 
     def find_fork_number(self, epoch: Epoch) -> int | None:
@@ -58,6 +65,19 @@ def build_salvaged_rows(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
     if number > 0:
         return {SALVAGED_HEAD_KEY: msgpack.encode(head)}
     return {SALVAGED_HEAD_KEY: rows[SALVAGED_HEAD_KEY]} if SALVAGED_HEAD_KEY in rows else {}
+
+
+def build_ledger_rows(rows: Mapping[bytes, bytes], *, may_be_outdated: bool) -> dict[bytes, bytes]:
+    """Return a row for the save ledger, unless the intact `rows` of a corrupt store have it.
+
+    With `may_be_outdated`, that row may lack a version of the same commit.
+    """
+    if UNSAVED_KEY in rows and not may_be_outdated:
+        return {}
+    encoded = build_salvaged_rows(rows).get(SALVAGED_HEAD_KEY)
+    epoch = msgpack.decode(encoded, type=SalvagedHead).decode_epoch() if encoded else NO_EPOCH
+    pending_masks = rebuild_pending_masks(layout.list_intact_versions(rows), epoch)
+    return {UNSAVED_KEY: msgpack.encode(pending_masks)} if pending_masks else {}
 
 
 def read_salvaged_head(store: Store) -> SalvagedHead | None:

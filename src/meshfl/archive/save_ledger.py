@@ -29,6 +29,8 @@ MAX_ACKNOWLEDGED_COUNT = 4
 MAX_SAVED_COUNT = 32
 # The pending_mask of a node that has none of the holders. A record names at most 5.
 _NO_ACKNOWLEDGMENT = 0x7F
+# That of a round whose state a corruption has lost, until the node has read its holders again.
+_LOST_MASK = 0xFF
 _NO_ROUNDS = FrozenBitMap()
 
 # By cluster identifier and round, the SaveAck.pending_mask after the node's own write.
@@ -38,6 +40,20 @@ PendingMasks = dict[str, dict[int, int]]
 def read_pending_masks(store: Store) -> PendingMasks:
     """Return the versions in `store` that are not known to be saved."""
     return msgpack.decode(store.read_value(UNSAVED_KEY) or b"\x80", type=PendingMasks)
+
+
+def rebuild_pending_masks(versions: Iterable[Version], epoch: Epoch) -> PendingMasks:
+    """Return a replacement for a lost ledger, in which only `epoch` shows a round as saved."""
+    pending_masks: PendingMasks = {}
+    for version in versions:
+        if not _is_saved_in_epoch(epoch, version.cluster_id, version.round):
+            pending_masks.setdefault(version.cluster_id, {})[version.round] = _LOST_MASK
+    return pending_masks
+
+
+def _is_saved_in_epoch(epoch: Epoch, cluster_id: str, round_number: int) -> bool:
+    is_committed = round_number <= epoch.last_rounds.get(cluster_id, 0)
+    return is_committed and round_number not in list_unsaved_rounds(epoch).get(cluster_id, ())
 
 
 def is_saved(version: Version, pending_masks: PendingMasks) -> bool:
@@ -87,14 +103,25 @@ class SaveLedger:
         """Call before adding the versions of the committed `epoch`."""
         if epoch.number <= self._epoch.number:
             return
-        self._epoch, unsaved = epoch, list_unsaved_rounds(epoch)
+        self._epoch = epoch
         self._remove_rounds(
             (cluster_id, round_number)
             for cluster_id, masks in self.pending_masks.items()
             for round_number in masks
-            if round_number <= epoch.last_rounds.get(cluster_id, 0)
-            and round_number not in unsaved.get(cluster_id, _NO_ROUNDS)
+            if _is_saved_in_epoch(epoch, cluster_id, round_number)
         )
+
+    def take_lost_rounds(self) -> list[tuple[str, int]]:
+        """Return the unsaved rounds that lack their masks. Pass each to `add_unsaved_version`."""
+        rounds = [
+            (cluster_id, round_number)
+            for cluster_id, masks in self.pending_masks.items()
+            for round_number, mask in masks.items()
+            if mask == _LOST_MASK
+            and round_number in list_unsaved_rounds(self._epoch).get(cluster_id, ())
+        ]
+        self._remove_rounds(rounds)
+        return rounds
 
     def add_version(self, version: Version, holders: Sequence[str]) -> None:
         cluster_id = version.cluster_id
@@ -129,7 +156,7 @@ class SaveLedger:
             newest_rounds = rounds.to_array()[-MAX_ACKNOWLEDGED_COUNT:]
             for round_number in sorted({*newest_rounds, *islice(saved_rounds, MAX_SAVED_COUNT)}):
                 mask = masks.get(round_number, 0)
-                if round_number in held_rounds and mask != _NO_ACKNOWLEDGMENT:
+                if round_number in held_rounds and mask < _NO_ACKNOWLEDGMENT:
                     acks.append(SaveAck(cluster_id, round_number, mask))
         return acks
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct, json
 
 from meshfl.archive.layout import list_first_rows, read_states, select_complete_versions
-from meshfl.archive.salvaged_head import build_salvaged_rows
+from meshfl.archive.salvaged_head import build_ledger_rows, build_salvaged_rows
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.backups import mark_backup
 from meshfl.protocol.records import Epoch
@@ -254,6 +254,7 @@ def _replace_corrupt_store(path: Path, rows: SalvagedRows) -> None:
     keys = {key for key in rows if not key.startswith(b"host/")}
     # A store without an owner may be of an earlier generation, whose head proves no fork.
     new_rows = build_salvaged_rows(rows) if IDENTITY_KEY in rows else {}
+    new_rows |= build_ledger_rows(rows, may_be_outdated=rows.may_be_outdated)
     # The loss of the counter's row alone is no loss of commits.
     new_rows[COMMIT_COUNT_KEY] = rows.get(COMMIT_COUNT_KEY, read_counter_file(path).to_bytes(8))
     keys.update(select_complete_versions(rows), new_rows)

@@ -3,6 +3,7 @@
 import logging
 import tempfile
 import threading
+from collections import ChainMap
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -16,7 +17,7 @@ from meshfl.archive.layout import (
     read_candidate_model,
     read_model,
 )
-from meshfl.archive.salvaged_head import read_newest_record
+from meshfl.archive.salvaged_head import build_ledger_rows, read_newest_record
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionListing, VersionSelection
 from meshfl.errors import CorruptStoreError, InputError, StorageError
@@ -145,7 +146,9 @@ def open_snapshot(data_directory: Path, file_name: str = STATE_FILE) -> Iterator
         except CorruptStoreError:
             with salvage_rows(copy_directory / path.name) as rows:
                 logger.warning("%s is corrupt; using its %d intact rows", data_directory, len(rows))
-                write_store(copy_directory / "salvaged.sqlite", rows, rows.__getitem__)
+                ledger_rows = build_ledger_rows(rows, may_be_outdated=rows.may_be_outdated)
+                all_rows = ChainMap(ledger_rows, rows)  # type: ignore[arg-type]
+                write_store(copy_directory / "salvaged.sqlite", all_rows, all_rows.__getitem__)
             store = stack.enter_context(SqliteStore(copy_directory / "salvaged.sqlite"))
         if lost_commit_count := store.start_counting_commits():
             logger.warning("%s lacks its last %d acknowledged commits", path, lost_commit_count)
