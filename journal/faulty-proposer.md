@@ -82,5 +82,5 @@ An independent test found these too:
 
 - If most sampled members have no finite forecast, the cluster pauses, as for any error in the model.
 - Finite but huge forecasts reported the highest loss for every model; see [the fix](bugs/diverging-model.md).
-- If a custom model's first version forecasts NaN on every member, no failure is counted, and the proposer keeps its role.
+- A first version that forecast NaN on every member counted as no failure; see [the fix](bugs/first-model-forecasts-nan.md).
 - Both kinds of failure share a counter. After 8 rejections, the step-down took 8 unsolved rounds instead of 2.

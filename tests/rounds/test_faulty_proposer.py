@@ -7,6 +7,7 @@ import pytest
 from meshfl.device.step_down import FAILED_PROPOSER_SECONDS
 from meshfl.protocol.health import CAUSES, COUNT_NAMES
 from meshfl.protocol.history import Decide
+from meshfl.protocol.workload import JobError
 from meshfl.rounds.comparison import MAX_LOSS_RATIO
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
 from tests.rounds.support import run_rounds, run_to_round
@@ -156,3 +157,23 @@ def test_a_faulty_proposer_stays_named_after_later_rejections(monkeypatch):
         )
         run_rounds(simulation, 12)
         assert list(list_failed_proposers(simulation)) == [name]
+
+
+def test_a_proposer_whose_first_model_forecasts_nan_steps_down(monkeypatch):
+    faulty_aggregations = []
+
+    def build_candidate(aggregation, *_):
+        faulty_aggregations.append(aggregation)
+        return b"nan" if aggregation is faulty_aggregations[0] else b"%r" % OPTIMAL_LOSS
+
+    def score_models(_, devices, models):
+        error = JobError("no forecast is finite")
+        return [error if set(models) == {b"nan"} else tuple(map(float, models))] * len(devices)
+
+    monkeypatch.setattr(LightAggregation, "build_candidate", build_candidate)
+    monkeypatch.setattr(LightWorkload, "score_models", score_models)
+    with start_simulation(LightFleet(40, 8, 1)) as simulation:
+        simulation.run_for(60)
+        assert get_newest_epoch(simulation).record.clusters[0].head.round
+        assert list_served_losses(simulation) == {OPTIMAL_LOSS}
+        assert len(list_failed_proposers(simulation)) == 1

@@ -149,7 +149,12 @@ class CandidateSet:
         )
 
     def _select_model(self, result: ValidationResult) -> Selection | None:
-        if not self.candidates or result.failed_count > result.scored_count:
+        if not self.candidates:
+            return None
+        if result.failed_count > result.scored_count:
+            # A chain's first model is validated alone, so the failure may be that of its solution.
+            if not self.entry.head.model_hash:
+                self.has_failed = True
             return None
         comparison = self.total.comparison
         if self.best_model is not None and result.scored_count:
