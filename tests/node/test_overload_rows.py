@@ -1,7 +1,7 @@
 """The rows of `/v1/overloads`, on a node without a host."""
 
 import asyncio
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import msgspec
@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
-from meshfl.client.overloads import merge_overloads
-from meshfl.client.schema import NodeOverloads
+from meshfl.client.overloads import fetch_overloads, merge_overloads
+from meshfl.client.schema import NodeOverloads, Overload
 from meshfl.node.ratings import RatingsFile
 from tests.learning.support import create_buffer, create_workload
 from tests.node.test_forecast_listing import create_application
@@ -58,3 +58,18 @@ def test_an_overload_beyond_the_bound_is_listed_as_under_way(monkeypatch, newest
     assert (row.device_id, row.direction) == ("0", direction)
     assert abs(row.peak_upper_kw) < 2 * 40
     assert row.onset == row.origin + timedelta(minutes=15)
+
+
+def test_an_export_overload_of_release_0_5_0_has_its_own_peak_and_rank():
+    time = datetime(2025, 6, 1, tzinfo=UTC)
+    rows = [
+        Overload("import", 1.0, 100, 115, 120, "import", time, time, False, None),
+        Overload("export", 1.0, 100, 20, 25, "export", time, time, False, None),
+    ]
+    counts = {"horizon_seconds": 900, "rated_count": 2, "assessed_count": 2, "stale_count": 0}
+    node = SimpleNamespace(
+        list_overloads=lambda _: NodeOverloads(overloads=rows, **counts),
+        get_forecast={"export": SimpleNamespace(median_kw=[20, -200], lower_kw=[15, -210])}.get,
+    )
+    first, second = merge_overloads([fetch_overloads(node, 0.5)], None).overloads
+    assert (first.peak_kw, first.peak_upper_kw, second) == (-200, -210, rows[0])

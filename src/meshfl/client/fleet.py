@@ -19,7 +19,7 @@ from meshfl.client.inspection import (
     complete_reason,
 )
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.overloads import OverloadList, merge_overloads
+from meshfl.client.overloads import OverloadList, fetch_overloads, merge_overloads
 from meshfl.client.regions import RegionLoop, describe_regions, join_fleets
 from meshfl.client.routes import RouteFinder, wait_for_lookup
 from meshfl.client.schema import (
@@ -392,7 +392,7 @@ class FleetClient:
 
     def list_overloads(self, min_probability: float = DEFAULT_MIN_PROBABILITY) -> OverloadList:
         """Nodes that fail raise no error unless all do; the result's `coverage` lists them."""
-        parts, coverage = self.query_hosts(lambda node: node.list_overloads(min_probability))
+        parts, coverage = self.query_hosts(lambda node: fetch_overloads(node, min_probability))
         return merge_overloads(list(parts), coverage)
 
     def get_model(self, model_hash: str) -> bytes:

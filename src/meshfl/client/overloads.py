@@ -3,8 +3,10 @@
 from collections.abc import Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from meshfl.client.coverage import Coverage
+from meshfl.client.node import NodeClient
 from meshfl.client.schema import NodeOverloads, Overload
 
 
@@ -19,6 +21,21 @@ class OverloadList(Struct, frozen=True):
     assessed_count: int
     stale_count: int
     coverage: Coverage
+
+
+def fetch_overloads(node: NodeClient, min_probability: float) -> NodeOverloads:
+    """Release 0.5.0, whose rows lack `onset`, gives an export the peaks of the import."""
+
+    def correct_peaks(overload: Overload) -> Overload:
+        if overload.onset is not None or overload.direction != "export":
+            return overload
+        forecast = node.get_forecast(overload.device_id)
+        return replace(
+            overload, peak_kw=min(forecast.median_kw), peak_upper_kw=min(forecast.lower_kw)
+        )
+
+    listing = node.list_overloads(min_probability)
+    return replace(listing, overloads=list(map(correct_peaks, listing.overloads)))
 
 
 def merge_overloads(parts: Sequence[NodeOverloads], coverage: Coverage) -> OverloadList:
