@@ -52,7 +52,10 @@ def _select_from_blocks(series: Floats, ranks: NDArray[np.intp]) -> Floats:
     block_count = -(-step_count // _BLOCK_STEPS)
     sample_count, margin = -(-step_count // block_count**2), block_count * (block_count - 1)
     keys = np.empty((row_count, block_count**2 * sample_count), np.int32)
-    _reverse_negatives(series.view(np.int32), keys[:, :step_count])
+    if (bits := series.view(np.int32)).min() < 0:
+        _reverse_negatives(bits, keys[:, :step_count])
+    else:
+        keys[:, :step_count] = bits
     keys[:, step_count:] = _MAX_KEY
     blocks = keys.reshape(row_count, block_count, -1)
     blocks.sort()
