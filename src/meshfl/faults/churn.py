@@ -6,8 +6,11 @@ and whenever no epoch arrives for 15 minutes, devices leave at the rate per cloc
 radio they always do, since a round there takes its real time.
 """
 
+import heapq
 import math
 from collections.abc import Mapping
+from itertools import count
+from operator import itemgetter
 from random import Random
 from typing import Protocol
 
@@ -17,6 +20,8 @@ from meshfl.protocol.status import DeviceStatus
 
 NOMINAL_ROUND_SECONDS = 900.0
 ROUNDS_PER_HOUR = 4
+
+_get_sequence_number = itemgetter(1)
 
 
 class DeviceHost(Protocol):
@@ -102,7 +107,9 @@ class Churn:
         self._fraction_per_hour = fraction_per_hour
         self._departures = DepartureProcess(fraction_per_hour * len(host.specs), self._random, now)
         self._epoch_number = host.newest_epoch.number
-        self._return_times: dict[int, float] = {}
+        # A heap of the return time, the departure's sequence number and the device index.
+        self._returns: list[tuple[float, int, int]] = []
+        self._sequence_numbers = count()
         # The host's devices, listed anew in each round and whenever their number changes.
         self._indexes: list[int] = []
         self._update_deadline()
@@ -112,7 +119,7 @@ class Churn:
             self._fraction_per_hour = fraction_per_hour
             self._departures.set_rate(fraction_per_hour * len(self._host.specs), now)
             if not fraction_per_hour:
-                self._return_times = dict.fromkeys(self._return_times, now)
+                self._returns = sorted((now, number, index) for _, number, index in self._returns)
             self._update_deadline()
 
     def advance(self, now: float) -> None:
@@ -129,25 +136,31 @@ class Churn:
         self._departures.start_round(now)
         self._indexes.clear()
         round_seconds = self._departures.round_seconds
-        for index, return_time in self._return_times.items():
-            if return_time > now + round_seconds:
-                self._return_times[index] = now + self._random.random() * round_seconds
+        returns, self._returns = self._returns, []
+        for return_time, number, index in sorted(returns, key=_get_sequence_number):
+            is_late = return_time > now + round_seconds
+            time = now + self._random.random() * round_seconds if is_late else return_time
+            heapq.heappush(self._returns, (time, number, index))
 
     def _start_due_devices(self, now: float) -> None:
-        for index in [index for index, time in self._return_times.items() if time <= now]:
-            del self._return_times[index]
+        due = []
+        while self._returns and self._returns[0][0] <= now:
+            due.append(heapq.heappop(self._returns))
+        for _, _, index in sorted(due, key=_get_sequence_number):
             if index in self._host.specs and self._host.get_status(index) is None:
                 wipe = self.wipe_share > 0 and self._random.random() < self.wipe_share
                 self._host.start_device(index, now, wipe=wipe)
 
-    def _stop_devices(self, count: int, now: float) -> None:
+    def _stop_devices(self, device_count: int, now: float) -> None:
         if len(self._indexes) != len(self._host.specs):
             self._indexes = list(self._host.specs)
-        for index in self._random.sample(self._indexes, min(count, len(self._indexes))):
+        for index in self._random.sample(self._indexes, min(device_count, len(self._indexes))):
             if self._host.get_status(index) is not None:
                 self._host.stop_device(index, now)
-                self._return_times[index] = now + self._departures.round_seconds
+                return_time = now + self._departures.round_seconds
+                heapq.heappush(self._returns, (return_time, next(self._sequence_numbers), index))
 
     def _update_deadline(self) -> None:
-        deadline = min([self._departures.next_deadline, *self._return_times.values()])
+        return_time = self._returns[0][0] if self._returns else math.inf
+        deadline = min(self._departures.next_deadline, return_time)
         self.next_deadline = deadline if deadline < math.inf else None
