@@ -23,7 +23,7 @@ class DriftMonitor:
         # The signatures in the last survey.
         self._surveyed_count: int | None = None
         # The locked clusters, whose signatures that survey omitted.
-        self.omitted_ids: frozenset[str] = frozenset()
+        self.omitted_ids: set[str] = set()
 
     def add_survey(self, survey: Survey, present_count: int, head: Epoch) -> None:
         signature_count = present_count - survey.missing_count

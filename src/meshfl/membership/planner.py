@@ -123,7 +123,7 @@ class MembershipPlanner:
         if record.partition != head.partition or not may_repartition(present_count, head):
             return None
         locked_ids = select_locked_ids(record.clusters, record.policy)
-        omitted_ids = select_omitted_ids(head)
+        omitted_ids = set(select_omitted_ids(head))
         partition = None
         if survey.summary is not None:
             self._drift.omitted_ids = omitted_ids
