@@ -60,7 +60,7 @@ class ChainPeer:
         is_known_child = source in children
         self._tree.handle_beacon(source, beacon)
         if source in children and not is_known_child:
-            self._participant.repeat_notice(source)
+            self._participant.handle_new_child(source)
         replica = self._replica
         if beacon.head_epoch > replica.head.number and replica.head_source == NO_DEVICE:
             replica.request_head(source)
