@@ -11,6 +11,7 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from meshfl.mesh.position import ATTACHED
 from meshfl.mesh.tree import Tree
@@ -222,3 +223,20 @@ def test_a_root_that_has_long_lacked_a_quorum_resigns_to_a_lower_rank():
     grid.schedule_contacts(CENSUS_SECONDS)
     grid.run_for(20)
     assert grid.has_one_tree() and grid.list_roots() == [orphan.index]
+
+
+def test_on_field_links_a_large_orphan_wins_against_a_single_one_with_a_lower_rank():
+    grid = Grid(0, [0, *range(DEVICE_COUNT - 1, 0, -1)])
+    del grid.devices[FIRST_ROOT]
+    large, single = grid.devices[1], grid.devices[DEVICE_COUNT - 1]
+    large.waves.children[2] = replace(large.waves.children[2], device_count=DEVICE_COUNT // 2)
+    large.tree.neighbors.spec = replace(large.tree.neighbors.spec, election_rank=5)
+    parent = grid.devices[single.position.parent]
+    for orphan in (large, single):
+        orphan.waves.has_field_links = True
+        orphan.position.drop_parent()
+        orphan.tree.become_root(0)
+        grid.run_for(20)
+    parent.tree.send_beacon(single.index)
+    grid.run_for(20)
+    assert single.position.tree_id == large.position.tree_id and large.position.is_root
