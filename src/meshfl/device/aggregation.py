@@ -18,6 +18,7 @@ from meshfl.protocol.round_messages import Validation
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.models import ModelCache
+from meshfl.rounds.validation import select_own_part
 
 if TYPE_CHECKING:
     from meshfl.device.wave_participant import WaveParticipant
@@ -80,8 +81,10 @@ class SharedTreePaths:
     def create_validation_task(
         request: Validation, participant: "WaveParticipant"
     ) -> tuple[ValidationTask, ValidationRoutes]:
-        task = ValidationTask(request, participant, participant.waves, participant.replica)
-        return task, reversed(participant.route_validation(request))
+        routes = participant.route_validation(request)
+        own_part = select_own_part(request, routes)
+        task = ValidationTask(own_part, participant, participant.waves, participant.replica)
+        return task, reversed(routes)
 
     def handle_field_proposal(self) -> None:
         self.models.defer_pushes()

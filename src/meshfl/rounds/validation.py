@@ -1,9 +1,12 @@
 """Routing and merging of the validation wave, which stores and validates candidates.
 
 A sampling validation visits only as much of the tree as it needs: it hands each cluster's quota to
-the subtrees with the nearest members or, without their distances, to the smallest ones first.
+the subtrees with the nearest members. Without their distances, each node that stores the candidates
+gets an equal share, so that they score in parallel, and the smallest subtrees get the rest. For
+example, 3 nodes score 4 members each, and the relays between them score nothing.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
@@ -32,28 +35,32 @@ def route_validation(
     wave. Repairs may have outdated them, so the largest subtree with members gets any quota left.
     """
     order = sorted(children, key=lambda child: children[child].device_count)
+    child_domains = _route_domains(validation.domains, order, children, own_domains)
     quotas: dict[tuple[int, int], int] = {}
-    totals = {
-        group.cluster_index: max(0, group.quota - (group.cluster_index == own_cluster_index))
-        for group in validation.groups
-    }
-    shares = divide_quotas(totals, children, member_counts, distances) if distances else {}
+    totals = {}
     for group in validation.groups:
-        remaining_quota = totals[group.cluster_index]
-        holders = [
-            child for child in order if children[child].cluster_mask >> group.cluster_index & 1
-        ]
-        for child in holders:
+        remaining_quota = group.quota
+        for child, domains in () if distances else child_domains.items():
             key = child, group.cluster_index
-            limit = remaining_quota if child == holders[-1] else member_counts.get(key, 1)
-            if group.cluster_index in shares:
-                limit = shares[group.cluster_index][child]
-            quotas[key] = min(remaining_quota, limit)
-            remaining_quota -= quotas[key]
-    remaining_domains = [domain for domain in validation.domains if domain not in own_domains]
+            if children[child].cluster_mask >> group.cluster_index & 1:
+                share = group.quota * len(domains) // len(validation.domains)
+                quotas[key] = min(share, member_counts.get(key, 0))
+                remaining_quota -= quotas[key]
+        is_member = group.cluster_index == own_cluster_index
+        totals[group.cluster_index] = max(0, remaining_quota - is_member)
+    shares = divide_quotas(totals, children, member_counts, distances) if distances else {}
+    for cluster_index, remaining_quota in totals.items():
+        holders = [child for child in order if children[child].cluster_mask >> cluster_index & 1]
+        for child in holders:
+            key = child, cluster_index
+            share = quotas.get(key, 0)
+            limit = remaining_quota if child == holders[-1] else member_counts.get(key, 1) - share
+            if cluster_index in shares:
+                limit = shares[cluster_index][child]
+            quotas[key] = share + min(remaining_quota, limit)
+            remaining_quota -= quotas[key] - share
     for child in order:
-        domains = tuple(d for d in remaining_domains if d in children[child].subtree_domains)
-        remaining_domains = [domain for domain in remaining_domains if domain not in domains]
+        domains = child_domains.get(child, ())
         groups = []
         for group in validation.groups:
             quota = quotas.get((child, group.cluster_index))
@@ -64,6 +71,34 @@ def route_validation(
                 groups.append(replace(group, quota=quota or 0))
         if groups:
             yield child, replace(validation, groups=tuple(groups), domains=domains, delegations=())
+
+
+def _route_domains(
+    domains: tuple[int, ...], order: list[int], children: Children, own_domains: tuple[int, ...]
+) -> dict[int, tuple[int, ...]]:
+    """Assign each other location of `domains` to the first child in `order` that leads to it."""
+    remaining = [domain for domain in domains if domain not in own_domains]
+    routes = {}
+    for child in order:
+        if reached := tuple(d for d in remaining if d in children[child].subtree_domains):
+            routes[child] = reached
+            remaining = [domain for domain in remaining if domain not in reached]
+    return routes
+
+
+def select_own_part(validation: Validation, routes: Iterable[tuple[int, Validation]]) -> Validation:
+    """Return `validation` with a score stride of 0 where `routes` forward a sample's whole quota."""
+    if validation.scope != ValidationScope.SAMPLE:
+        return validation
+    forwarded: Counter[int] = Counter()
+    for _, part in routes:
+        for group in part.groups:
+            forwarded[group.cluster_index] += group.quota
+    groups = tuple(
+        group if group.quota > forwarded[group.cluster_index] else replace(group, score_stride=0)
+        for group in validation.groups
+    )
+    return replace(validation, groups=groups)
 
 
 def choose_domains(
