@@ -61,3 +61,33 @@ def test_a_sample_of_under_three_members_is_repeated_with_a_larger_quota(scored_
     candidate_set.build_group(ValidationScope.MEMBERS)
     candidate_set.add_result(small_result, (0, 1, 2))
     assert not candidate_set.is_open
+
+
+def build_large_candidate_set():
+    entry = ClusterEntry(Version("c1", 2, 1, b"head hash"), 5000)
+    return CandidateSet(entry, ClusterSum(0, 5000, 0, 5000), b"head", [b"candidate"])
+
+
+def test_a_sample_that_lacks_only_holders_is_not_scored_again():
+    candidate_set = build_large_candidate_set()
+    holders = tuple(VersionHolder(f"m{i}", i, True) for i in range(3))
+    quota = candidate_set.build_group(ValidationScope.SAMPLE).quota
+    candidate_set.add_result(ValidationResult(0, holders[:2], 8, (8.0, 4.0)), (0, 1, 2))
+    groups = []
+    for stored_count in (2, 3):
+        assert candidate_set.is_open and not candidate_set.holders
+        groups.append(candidate_set.build_group(ValidationScope.SAMPLE))
+        candidate_set.add_result(ValidationResult(0, holders[:stored_count], 0, ()), (0, 1, 2))
+    assert [(group.quota, group.score_stride) for group in groups] == [(quota, 0), (4 * quota, 0)]
+    assert not candidate_set.is_open and candidate_set.holders == holders
+    assert candidate_set.selection == (b"candidate", 0.5, b"head hash")
+
+
+@pytest.mark.parametrize(("scored_count", "failed_count"), [(2, 0), (3, 9)])
+def test_an_inconclusive_sample_without_holders_is_scored_again(scored_count, failed_count):
+    candidate_set = build_large_candidate_set()
+    quota = candidate_set.build_group(ValidationScope.SAMPLE).quota
+    result = ValidationResult(0, (), scored_count, (1.0, 0.9), failed_count)
+    candidate_set.add_result(result, (0, 1, 2))
+    group = candidate_set.build_group(ValidationScope.SAMPLE)
+    assert group.quota // group.score_stride == 2 * quota

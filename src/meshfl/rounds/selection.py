@@ -1,6 +1,6 @@
 """Chooses which of a cluster's candidates to commit, if any.
 
-Two samples of members decide. Those nearest to the root score the candidates against the head. A
+Two samples of members decide. Those near the root score the candidates against the head. A
 sample that is drawn anew from the whole cluster in each epoch scores the head against the best
 earlier version. The product of the two ratios limits a candidate's loss relative to that best one.
 After a rejection, the head's model is committed again.
@@ -10,6 +10,8 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from meshfl.archive.holders import has_enough_holders
 from meshfl.archive.wire.reports import VersionHolder
@@ -82,10 +84,12 @@ class CandidateSet:
     stall_reason: str | None = None
     # Another validation wave may change the outcome.
     is_open: bool = True
-    # The calls of build_group so far.
+    # The calls of build_group so far, except the one that led to `scored_result`.
     attempt_count: int = 0
     # Of the newest call.
     scope: ValidationScope = ValidationScope.SAMPLE
+    # A result with enough losses, but too few holders. Further waves only store the models.
+    scored_result: ValidationResult | None = None
     # Enough devices to hold a version, which have stored the models.
     holders: tuple[VersionHolder, ...] = ()
     selection: Selection | None = None
@@ -107,8 +111,8 @@ class CandidateSet:
         self.attempt_count, self.scope = self.attempt_count + 1, scope
         member_count = self.total.member_count
         has_close_choice = len(self.candidates) > 1 and member_count < LARGE_CLUSTER_SIZE
-        quota = BLEND_SAMPLE_SIZE if has_close_choice else SAMPLE_SIZE
-        quota = min(growth * quota, MAX_DEVICE_COUNT)
+        sample_size = BLEND_SAMPLE_SIZE if has_close_choice else SAMPLE_SIZE
+        quota = min(growth * sample_size, MAX_DEVICE_COUNT)
         reached_count = (
             min(quota, member_count) if scope == ValidationScope.SAMPLE else member_count
         )
@@ -116,11 +120,17 @@ class CandidateSet:
             # Only members with history can score, so the stride must draw enough of those.
             sampled_count = max(member_count - self.total.unsampled_count, ineligible_count)
             reached_count = reached_count * (sampled_count - ineligible_count) // sampled_count
-        stride = max(1, reached_count // (2 * BLEND_SAMPLE_SIZE))
+        stride = 0 if self.scored_result else max(1, reached_count // (2 * sample_size))
         return ValidationGroup(self.cluster_index, quota, model_hashes, stride)
 
     def add_result(self, result: ValidationResult, locations: tuple[int, ...]) -> None:
+        if self.scored_result is not None:
+            result = replace(self.scored_result, holders=result.holders)
         if not has_enough_holders(result.holders, locations):
+            is_conclusive = result.scored_count >= MIN_SCORED_COUNT and not result.failed_count
+            if is_conclusive and self.scored_result is None:
+                # The routes to the members work, so the next sample need not be larger.
+                self.scored_result, self.attempt_count = result, self.attempt_count - 1
             return
         self.holders, self.selection = result.holders, self._select_model(result)
         is_scored = result.scored_count + result.failed_count > 0
