@@ -47,10 +47,10 @@ class ScaledRun:
         if isinstance(event, Save):
             self._saved_ids.add(event.cluster_id)
             self._proposer_node = int(entry.node.removeprefix("node-"))
-        elif self._is_verbose and isinstance(event, WaveEnd):
-            if event.tree_size > self._simulation.device_count / 100:
-                start_time = entry.time - event.duration_seconds
-                print(f"{start_time:.2f} to {entry.time:.2f} {entry.node} {event}", flush=True)
+        is_printed = self._is_verbose and isinstance(event, WaveEnd)
+        if is_printed and event.tree_size > self._simulation.device_count / 100:
+            start_time = entry.time - event.duration_seconds
+            print(f"{start_time:.2f} to {entry.time:.2f} {entry.node} {event}", flush=True)
 
     def wait_for_versions(self):
         """Return the seconds until each cluster has saved another version."""

@@ -87,7 +87,7 @@ def _route_domains(
 
 
 def select_own_part(validation: Validation, routes: Iterable[tuple[int, Validation]]) -> Validation:
-    """Return `validation` with a score stride of 0 where `routes` forward a sample's whole quota."""
+    """Return `validation` with a score stride of 0 where `routes` forward the whole quota."""
     if validation.scope != ValidationScope.SAMPLE:
         return validation
     forwarded: Counter[int] = Counter()
