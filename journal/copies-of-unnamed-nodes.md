@@ -40,3 +40,7 @@ under 20 bytes (computed).
 `unnamed_blackout`, `unnamed_growth` and `unnamed_seals` have a violation with it. `tests/consensus/test_unnamed_nodes.py` has the
 bound, and a strict `xfail` beyond it. `tests/simulator/test_replacements.py` moves cuts between two copies, and
 `test_two_confirmed_copies_of_an_unnamed_node_do_not_fork_the_chain` cuts between two real processes of node 256.
+
+**No rule without names removes the bound.** Two sides of a cut that share c copied devices have (n + c)/2 voters each. Each side sees exactly what it would see if those devices had one copy and the other side were dead.
+A rule that trains with q voters therefore forks at c = 2q − n, so tolerating more copies is the same as pausing in more cuts. A name breaks that symmetry only if a record has it before the cut,
+which costs 17 bytes per node on every link: 6.8 MB for 400,000 (computed).

@@ -12,3 +12,6 @@ local forecasts.
 
 **Test.** `test_a_recovery_keeps_member_counts_and_a_frozen_cluster_without_survivors` in
 `tests/admin/test_recovered_models.py`.
+
+**Left.** If the lost members never return, the survivors serve no version until those are revoked or the cluster is resumed (`test_two_survivors_of_a_frozen_cluster_serve_after_a_recovery`, an expected failure).
+Two members cannot save a version. A timeout would bring this bug back for a slow repair, and serving another cluster's model meanwhile would replace a frozen one.

@@ -242,6 +242,34 @@ def test_a_recovery_keeps_member_counts_and_a_frozen_cluster_without_survivors(c
     wait_until(lambda: count_served_models() == expected)
 
 
+class UnservedError(AssertionError):
+    """A device serves no version."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnservedError, reason="docs/reference/known-issues.md")
+def test_two_survivors_of_a_frozen_cluster_serve_after_a_recovery(create_fleet):
+    fleet = create_fleet(24, 3, "regional")
+    fleet.start_all()
+    api.set_frozen(fleet.state, True)
+
+    def has_small_and_large_cluster(node):
+        counts = Counter(device.cluster_id for device in fleet.get_client(node).list_devices())
+        return min(counts.values()) < 3 <= max(counts.values())
+
+    survivor = next(filter(has_small_and_large_cluster, range(3)))
+    fleet.kill_nodes(0, 1, 2)
+    for node in {0, 1, 2} - {survivor}:
+        shutil.rmtree(fleet.get_directory(node) / "data")
+    run_json("recover", "--state", fleet.state)
+    fleet.start_node(survivor)
+    client = fleet.get_client(survivor)
+    wait_until(lambda: any(device.serving for device in client.list_devices()))
+    number = client.get_fleet().epoch
+    wait_until(lambda: client.get_fleet().epoch > number + 5)
+    if not all(device.serving for device in client.list_devices()):
+        raise UnservedError
+
+
 def test_the_highest_versions_can_be_downloaded(create_fleet, monkeypatch):
     fleet = create_fleet(12, 3)
     fleet.start_all()

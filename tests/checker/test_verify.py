@@ -200,6 +200,14 @@ def test_lost_histories(tmp_path, lost_nodes, expected):
     assert verify_histories([tmp_path]).status == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_saved_version_without_evidence_is_no_pass(tmp_path):
+    entries = [entry for entry in build_history() if entry.devices[0] != 2]
+    write_histories(tmp_path, entries)
+    verdict = verify_histories([tmp_path])
+    assert not (verdict.passed and any("witness sets" in note for note in verdict.notes))
+
+
 @pytest.mark.parametrize("torn_line", [b'{"time":3.0,"no', b'{"ti\n', b"\0" * 40])
 def test_torn_lines_are_skipped_only_at_a_crash(tmp_path, torn_line):
     write_histories(tmp_path, build_history())

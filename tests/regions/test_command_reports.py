@@ -58,6 +58,16 @@ def test_a_receipt_from_a_border_device_that_is_cut_off_is_no_success(create_tow
     assert get_change_counts(fleet, range(4, 7)) == [0] * 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_change_that_cuts_its_own_route_is_confirmed(create_towns):
+    fleet = create_towns([3, 3], 2, [BRIDGE])
+    options = start_with_gateway(fleet)
+    device_ids = fleet.towns[0][0], fleet.towns[1][0]
+    result = run_command("link", "remove", *device_ids, "--force", *options)
+    wait_until(lambda: get_change_counts(fleet, range(2)) == [1, 1])
+    assert result.exit_code == 0
+
+
 def test_only_a_node_that_has_the_revocation_confirms_its_epoch(create_towns):
     fleet = create_towns([4], 1)
     fleet.run_command("device", "revoke", fleet.towns[0][0])

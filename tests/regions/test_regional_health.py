@@ -1,10 +1,13 @@
 """What one gateway reports about other regions."""
 
 import socket
-from contextlib import closing
+from contextlib import closing, suppress
+
+import pytest
 
 from meshfl.admin.discovery import connect_fleet
 from tests.regions.support import TownFleet
+from tests.support.commands import revoke_devices
 from tests.support.running_fleet import get_metric
 from tests.support.waiting import wait_until
 
@@ -29,6 +32,24 @@ def test_the_metrics_of_one_gateway_cover_each_region(tmp_path):
         wait_until(lambda: list(map(count_training, "abc")) == [4, None, 5])
         fleet.stop_node(gateway_node)
         assert "Traceback" not in fleet.read_log(gateway_node)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_wholly_revoked_region_is_not_unreachable(tmp_path):
+    bridges = [((0, 0), (1, 0)), ((0, 0), (2, 0))]
+    with closing(TownFleet(tmp_path, [3, 3, 3], 3, bridges)) as fleet:
+        revoke_devices(fleet.state, fleet.towns[1], "--force")
+        nodes = [*fleet.list_nodes("a"), *fleet.list_nodes("c")]
+        for node in nodes:
+            fleet.start_node(node)
+        fleet.wait_for_new_version(*nodes)
+        fleet.run_command("device", "publish")
+        gateway, name = fleet.get_client(nodes[0]), "meshfl_fleet_region_unreachable"
+        wait_until(lambda: get_metric(gateway, name, region="c") == 0)
+        # The first poll of a region can take a whole search for its route.
+        with suppress(AssertionError):
+            wait_until(lambda: get_metric(gateway, name, region="b") is not None, 120)
+        assert not get_metric(gateway, name, region="b")
 
 
 def test_a_former_border_peer_is_not_named_for_a_revoked_index_of_this_region(tmp_path):

@@ -43,6 +43,19 @@ def test_every_version_is_on_three_nodes_again_after_all_disks_were_replaced(fle
     assert list_missing_copies(simulation, saves) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_blank_field_replica_refills_a_long_chain_within_three_rounds(monkeypatch):
+    """The budget holds 12 models, as it does at their default size."""
+    monkeypatch.setattr(pull, "FIELD_BUDGET_BYTES", 12 * MODEL_BYTES)
+    fleet = LightFleet(8, 8, 1, mean_degree=4, round_interval_seconds=60)
+    with create_simulation(fleet, profile=LINK_PROFILES["wisun-150"]) as simulation:
+        simulation.run_for(100 * fleet.round_interval_seconds)
+        restart_node(simulation, node := min(list_replica_nodes(simulation)), "empty")
+        run_rounds(simulation, 3)
+        [rounds] = simulation.get_hosts()[node]._platform.archive.rounds.values()
+    assert set(range(1, 96)) <= set(rounds)
+
+
 def test_versions_keep_their_holders_and_copies_through_a_failover():
     with create_simulation(LightFleet(90, 6, 3)) as simulation:
         run_to_round(simulation, 4)
