@@ -13,9 +13,8 @@ Changes need no quorum, so a command cannot always wait for an epoch. Across a b
 | Ask for the quorum in a second request | The two requests can reach different nodes, which was the bug |
 | **The receipt says whether its node reaches a majority** | Chosen. It is local knowledge: the tree has a term, or its last wave counted over half of the voters |
 
-The flag is as old as the last wave, which on field links is up to a round interval. Before a receipt, a node there probes its own
-links in the tree. After a more distant cut it still claims contact. It keeps the change, and passes it on
-when it returns. For that reason "committed" is said only with an epoch and the chain hash in one response. A node of release 0.5.0
+The flag is as old as the last wave, which on field links is up to a round interval. So a node there [has the voters counted](bugs/distant-cut-claims-majority.md)
+before a receipt. A cut can still begin right after that, so "committed" is said only with an epoch and the chain hash in one response. A node of release 0.5.0
 omits the flag, and counts as connected.
 
 A node without contact cannot tell a paused region from a cut. If the operator has named it, the command warns and exits with 0, since
@@ -23,6 +22,7 @@ revoking devices in a paused region is an ordinary repair. Across a border the u
 
 A change can destroy its own receipt: it removes the border link, or revokes the node that answers. The command then tries another
 route, and otherwise exits with 2. Delaying the revocation until the reply has left would have traded a wrong report for a later refusal.
+`test_a_change_that_cuts_its_own_route_is_confirmed` is an expected failure.
 
 ## All or none
 

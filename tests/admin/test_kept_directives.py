@@ -4,16 +4,20 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshfl.admin.resolution import _restore_settings
-from meshfl.protocol.policy import SetSettings
+from meshfl.admin.resolution import _restore_settings, _reverse_rollbacks
+from meshfl.client.schema import RollbackInfo
+from meshfl.protocol.policy import (
+    DEFAULT_POLICY,
+    LinkedDirective,
+    ResolveConflict,
+    Rollback,
+    SetFrozen,
+    SetSettings,
+)
 from meshfl.protocol.settings import FleetSettings
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="docs/reference/known-issues.md"
-)
 
-
-@pytest.mark.parametrize("name", ["gossip_steps", pytest.param("horizon", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("name", ["gossip_steps", "horizon"])
 def test_a_discarded_setting_is_reversed(name):
     settings, fleet = FleetSettings(fleet_id="fleet"), SimpleNamespace(changed_settings={name: 8})
     expected = SetSettings(((name, getattr(settings, name)),))
@@ -47,3 +51,64 @@ def test_no_value_of_a_refused_directive_is_restored():
     assert restore_settings(kept_values, {"gossip_steps": 9}, {"gossip_steps"}) == [
         {"gossip_steps": 5}
     ]
+
+
+def test_a_horizon_that_both_branches_have_set_is_not_reversed():
+    settings, fleet = FleetSettings(fleet_id="f"), SimpleNamespace(changed_settings={"horizon": 8})
+    assert (
+        _restore_settings([], fleet, settings, {"horizon"}, [SetSettings((("horizon", 8),))]) == []
+    )
+
+
+@pytest.mark.parametrize(
+    ("kept_versions", "discarded_versions", "pending_version", "expected_versions"),
+    [
+        ([2], [5, 7], None, [10]),
+        ([2], None, None, [10]),
+        ([2, 5], [7], None, [20]),
+        ([2, 5, 7], None, None, []),
+        # An earlier release has left the rollbacks of another conflict in effect.
+        ([], [], None, []),
+        ([2, 5, 7], [9], 9, [30]),
+    ],
+)
+def test_a_discarded_rollback_is_reversed(
+    kept_versions, discarded_versions, pending_version, expected_versions
+):
+    cluster = SimpleNamespace(
+        cluster_id="c1",
+        version=30,
+        rollback=pending_version and RollbackInfo(pending_version, "pending"),
+        rollback_ranges=[(2, 4), (5, 10), (7, 20)],
+    )
+    kept, discarded, expected = (
+        versions and [Rollback("c1", version) for version in versions]
+        for versions in (kept_versions, discarded_versions, expected_versions)
+    )
+    fleet = SimpleNamespace(clusters=[cluster])
+    assert list(_reverse_rollbacks(kept, discarded, fleet)) == expected
+
+
+ROLLBACK, FREEZE = Rollback("c1", 5), SetFrozen(True)
+KEPT_CHAIN = [
+    LinkedDirective(ROLLBACK, 0, b"0"),
+    LinkedDirective(ResolveConflict(), 1, b"1", 2),
+    LinkedDirective(ROLLBACK, 1, b"2", 1),
+    LinkedDirective(ResolveConflict(), 2, b"3", 2),
+    LinkedDirective(ROLLBACK, 2, b"4", 1),
+    LinkedDirective(FREEZE, 2, b"5"),
+]
+
+
+@pytest.mark.parametrize("arrival_count", [1, 2, 6])
+@pytest.mark.parametrize("first_branch", [[], [LinkedDirective(ResolveConflict(), 0, b"other")]])
+def test_a_kept_directive_is_applied_once_on_either_branch(first_branch, arrival_count):
+    """`arrival_count` further changes reach the proposer before each epoch."""
+    chains = [KEPT_CHAIN[:stop] for stop in range(arrival_count, 7, arrival_count)]
+    policy, settings, applied = DEFAULT_POLICY, FleetSettings(fleet_id="f"), []
+    for chain in (first_branch, *chains):
+        for sequence, linked in policy.list_pending(dict(enumerate(chain))):
+            policy = policy.apply_directive(sequence, linked, settings, ["c1"], 1)
+            applied.append(linked.directive)
+    assert [item for item in applied if item != ResolveConflict()] == [ROLLBACK, FREEZE]
+    assert (policy.position, policy.chain_hash) == ((2, 6), b"5")

@@ -10,6 +10,7 @@ from meshfl.admin.enrollment import NewDevice, enroll_devices
 from meshfl.admin.publishing import ChangeConflictError
 from meshfl.admin.regional_changes import open_regional_changes
 from meshfl.admin.registry import read_registry
+from meshfl.admin.settings import read_changed_settings
 from meshfl.checker.verify import verify_histories
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.config import read_node_list
@@ -206,7 +207,9 @@ def test_a_shorter_chain_can_replace_the_one_that_took_effect(create_fleet):
     assert api.set_settings(fleet.state, {"horizon": 8}).roster_size == 11
     api.set_frozen(fleet.state, True)
     run_device_command(copy, "publish", "--keep", "local")
-    assert api.set_frozen(copy, False).changed_settings == {"horizon": 8}
+    expected = {"horizon": read_registry(copy).nodes[0].config.settings.horizon}
+    assert read_changed_settings(copy) == expected != {"horizon": 8}
+    assert api.set_frozen(copy, False).changed_settings == expected
     wait_until(lambda: fleet.get_client(0).get_fleet().roster_size == 12)
     assert device_ids[11] not in list_device_ids(fleet, 2) | set(read_registry(copy).device_ids)
     fleet.wait_for_new_version(0, 2)

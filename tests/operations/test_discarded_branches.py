@@ -265,6 +265,57 @@ def test_a_resolution_reverses_the_discarded_settings_and_freezes(create_fleet):
     }
 
 
+def start_other_branch(fleet):
+    """Make the only node follow a change of `fleet.state` that no other copy has."""
+    fleet.stop_node(0)
+    run_device_command(fleet.state, "replace", read_registry(fleet.state).device_ids[0])
+    fleet.start_node(0)
+    client = fleet.get_client(0)
+    wait_until(lambda: client.get_fleet().clusters)
+    return client
+
+
+def test_a_resolution_reverses_a_discarded_horizon_despite_its_freeze(create_fleet):
+    fleet = create_fleet(6, 1)
+    fleet.start_all()
+    copy, horizon = copy_state(fleet), read_registry(fleet.state).nodes[0].config.settings.horizon
+    assert api.set_settings(copy, {"horizon": horizon + 1})
+    assert api.set_frozen(copy, True)
+    client = start_other_branch(fleet)
+    wait_until(lambda: client.get_fleet().clusters[0].frozen)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    wait_until(lambda: client.get_fleet().changed_settings == {"horizon": horizon})
+    assert not client.get_fleet().clusters[0].frozen
+
+
+def test_a_resolution_restores_the_frozen_model_after_a_discarded_rollback(create_fleet):
+    fleet = create_fleet(6, 1)
+    fleet.start_all()
+    wait_for_epochs(fleet)
+    first = fleet.get_client(0).list_versions()[0]
+    frozen = api.set_frozen(fleet.state, True).clusters[0]
+    assert first.cluster_id == frozen.cluster_id and first.model_hash != frozen.model_hash
+    assert api.roll_back_cluster(copy_state(fleet), first.cluster_id, first.version)
+    client = start_other_branch(fleet)
+    wait_until(lambda: client.get_fleet().clusters[0].model_hash == first.model_hash)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    wait_until(lambda: client.get_fleet().clusters[0].model_hash == frozen.model_hash)
+
+
+def test_a_resolution_through_a_lagging_gateway_repeats_no_rollback(create_fleet):
+    fleet = create_fleet(12, 3, "uniform")
+    fleet.start_all()
+    client, urls = fleet.get_client(0), [fleet.get_entry(node).api_url for node in range(3)]
+    first = wait_until(client.list_versions)[0]
+    isolate_last_node(fleet, True)
+    assert api.roll_back_cluster(fleet.state, first.cluster_id, first.version, urls=urls[:1])
+    run_device_command(fleet.state, "publish", "--keep", "local", "--url", urls[2])
+    isolate_last_node(fleet, False)
+    wait_until(lambda: client.get_fleet().applied_change_count == 3)
+    wait_for_epochs(fleet)
+    assert len(client.get_fleet().clusters[0].rollback_ranges) == 1
+
+
 @pytest.mark.parametrize("kept_side", ["local", "fleet"])
 def test_the_start_of_a_generation_outlasts_its_branch(create_fleet, kept_side):
     fleet = create_fleet(6, 1)

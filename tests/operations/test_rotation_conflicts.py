@@ -104,6 +104,29 @@ def test_only_copy_in_a_second_copy_is_refused_once_a_gateway_follows_the_first(
     wait_for_retirement(fleet, state, range(5))
 
 
+def test_only_copy_is_refused_on_the_smaller_side_of_a_cut(fleet):
+    names = [f"node-{node}" for node in range(4)]
+    state = copy_state(fleet)
+    fleet.send_command(4, BlockPeers(names, names))
+    options = "--state", state, *select_gateway(fleet, 4), "--only-copy", "--wait", 1
+    with pytest.raises(MeshflError, match="the old key still signs"):
+        run_command("ca", "rotate", *options)
+    assert count_successors(fleet) == [0] * 5
+
+
+def test_of_two_copies_with_only_copy_the_later_reservation_rotates(fleet):
+    states = [state := copy_state(fleet), copy_operator(state, "other")]
+    urls = [fleet.get_entry(0).api_url]
+    for directory in states:
+        rotation.create_successor(directory, urls)
+    for directory in states:
+        rotation.reserve_successor(directory, urls, 30, is_only_copy=True)
+    with pytest.raises(InputError, match="another copy"):
+        rotation.introduce_successor(state, urls)
+    assert run_rotate(fleet, states[1], "--resume").exit_code == 0
+    wait_for_retirement(fleet, states[1], range(5))
+
+
 def test_only_copy_on_both_sides_of_a_cut_forks_no_model_and_can_be_repaired(fleet):
     state = copy_state(fleet)
     other_state = copy_operator(state, "other")

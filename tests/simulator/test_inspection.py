@@ -185,3 +185,22 @@ def test_a_root_that_was_cut_off_between_rounds_lists_the_other_side():
         cut_off_nodes(simulation, [node])
         page = measure_query(simulation, index, AbsenceQuery(0)).result
         assert len(decode_page(page)) == 59 and not page.has_quorum
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_query_for_a_new_wave_shows_a_cut_between_rounds(seed, is_cut):
+    """The cut leaves the root with its children, so no link of the root fails."""
+    with start_idle_radio_fleet(seed) as simulation:
+        simulation.run_for(300)
+        root, devices = list_devices(simulation)
+        indexes = [root.port.index, *root.waves.children]
+        if is_cut:
+            for index in devices.keys() - indexes:
+                stop_device(simulation, index)
+        start = len(simulation.entries)
+        page = measure_query(simulation, indexes[-1], AbsenceQuery(0, max_age_seconds=0)).result
+        assert page.has_majority != is_cut
+        if not is_cut:
+            simulation.run_for(60)
+            assert sum(type(entry.event) is WaveEnd for entry in simulation.entries[start:]) == 1

@@ -223,29 +223,40 @@ def start_fleet(
 
 
 def reserve_rotation(
-    state_directory: Path, history: "AuthorityHistory", **arguments: Unpack[ControlArguments]
+    state_directory: Path,
+    history: "AuthorityHistory",
+    *,
+    replaces_reservation: bool = False,
+    **arguments: Unpack[ControlArguments],
 ) -> FleetInfo | None:
     """Return an epoch after which no other copy introduces a successor instead of `history`'s."""
-    from meshfl.node.credentials import hash_certificate
-
-    own = ReserveRotation(history.newest_number, hash_certificate(history.certificates[-1]))
 
     def build_directive(_: FleetInfo, registry: "Registry") -> Directive | None:
         if history.successors[-1] in (c.successor for c in registry.list_authority_changes()):
             return None
-        signed = (linked.directive for linked in registry.build_change_log().directives.values())
-        reservations = (item for item in signed if isinstance(item, ReserveRotation))
-        if (
-            next((r for r in reservations if r.authority_number == own.authority_number), own)
-            != own
-        ):
-            raise InputError(
-                "another copy of the state directory has started a rotation; complete it in that "
-                "copy, or pass --only-copy if that copy is lost"
-            )
-        return own
+        if not replaces_reservation:
+            check_reservation(registry, history)
+        return _build_reservation(history)
 
     return _issue_directive(state_directory, build_directive, **arguments)
+
+
+def check_reservation(registry: "Registry", history: "AuthorityHistory") -> None:
+    """Raise InputError if another copy has the newest reservation for the successor's number."""
+    own = _build_reservation(history)
+    signed = (linked.directive for linked in registry.build_change_log().directives.values())
+    reservations = [item for item in signed if isinstance(item, ReserveRotation)]
+    if [own, *(r for r in reservations if r.authority_number == own.authority_number)][-1] != own:
+        raise InputError(
+            "another copy of the state directory has started a rotation; complete it in that "
+            "copy, or pass --only-copy if that copy is lost"
+        )
+
+
+def _build_reservation(history: "AuthorityHistory") -> ReserveRotation:
+    from meshfl.node.credentials import hash_certificate
+
+    return ReserveRotation(history.newest_number, hash_certificate(history.certificates[-1]))
 
 
 def _select_cluster_region(

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import partial
 from http import HTTPStatus
 
 from meshfl.admin.gateways import GATEWAY_COUNT, Gateway
@@ -70,8 +71,10 @@ def deliver_changes(
             common_count = gateway.count_common_changes(list_chain_hashes(changes))
             if common_count < min(gateway.head.change_count, len(changes)):
                 return Delivery(Outcome.UNCONFIRMED, [], first, common_count)
+    is_spreading = isinstance(first, ChangeReceipt) and first.reaches_majority
+    upload = partial(upload_changes, changes=changes, confirms_majority=not is_spreading)
     with ThreadPoolExecutor(GATEWAY_COUNT) as executor:
-        results += executor.map(lambda gateway: upload_changes(gateway, changes), gateways[1:])
+        results += executor.map(upload, gateways[1:])
     pairs = zip(gateways, results, strict=True)
     receipts = [(g, result) for g, result in pairs if isinstance(result, ChangeReceipt)]
     if not receipts:
@@ -85,14 +88,19 @@ def deliver_changes(
 
 
 def upload_changes(
-    gateway: Gateway, changes: Sequence[bytes], attempt_count: int = 1
+    gateway: Gateway,
+    changes: Sequence[bytes],
+    attempt_count: int = 1,
+    *,
+    confirms_majority: bool = True,
 ) -> ChangeReceipt | NodeError:
     """Return the best receipt, or else the last error."""
     chain_hashes, receipt = list_chain_hashes(changes), None
     while True:
         attempt_count -= 1
         try:
-            receipt = gateway.upload_changes(changes, gateway.count_common_changes(chain_hashes))
+            start = gateway.count_common_changes(chain_hashes)
+            receipt = gateway.upload_changes(changes, start, confirms_majority=confirms_majority)
             if receipt.reaches_majority or not attempt_count:
                 return receipt
         except NodeError as error:

@@ -19,7 +19,7 @@ from pyroaring import BitMap
 from meshfl.admin.node_selection import select_nodes
 from meshfl.admin.registry import OperatorState, OutdatedAuthorityError, read_authorities
 from meshfl.client.enrollments import MAX_QUERY_BYTES, EnrollmentSearch, poll_search
-from meshfl.client.node import CHANGES_PATH, NodeClient, NodeError
+from meshfl.client.node import CHANGES_PATH, CONFIRMED_CHANGES_PATH, NodeClient, NodeError
 from meshfl.client.routes import RouteFinder
 from meshfl.client.schema import CHANGE_PAGE_BYTES, ChangePage, ChangeReceipt
 from meshfl.node import config as files
@@ -66,13 +66,18 @@ class Gateway:
             changes += page
         return changes
 
-    def upload_changes(self, changes: Sequence[bytes], start: int) -> ChangeReceipt:
+    def upload_changes(
+        self, changes: Sequence[bytes], start: int, *, confirms_majority: bool = False
+    ) -> ChangeReceipt:
         """Return the receipt of a node that has stored all `changes`."""
         offsets, refusal = [0, *accumulate(map(len, changes))], None
         while True:
             stop = max(bisect_right(offsets, offsets[start] + CHANGE_PAGE_BYTES) - 1, start + 1)
             try:
-                receipt = self._post_changes(changes[start:stop])
+                is_confirmed = confirms_majority and stop >= len(changes)
+                receipt = post_changes(
+                    self.client, changes[start:stop], confirms_majority=is_confirmed
+                )
             except NodeError as error:
                 # The node refuses another branch until the change of its higher term arrives.
                 if error.status != HTTPStatus.BAD_REQUEST or stop >= len(changes):
@@ -88,13 +93,21 @@ class Gateway:
     def reload_head(self) -> "Gateway":
         return Gateway(self.client, self.client.get_changes(0, limit=0))
 
-    def _post_changes(self, changes: Sequence[bytes]) -> ChangeReceipt:
-        response = self.client.send_request("POST", CHANGES_PATH, json.encode(changes))
-        try:
-            return _RECEIPT_DECODER.decode(response)
-        except MsgspecError as error:
-            cause = f"invalid response to POST {CHANGES_PATH}: {error}"
-            raise NodeError(self.client.url, cause) from None
+
+def post_changes(
+    client: NodeClient, changes: Sequence[bytes], *, confirms_majority: bool
+) -> ChangeReceipt:
+    """With `confirms_majority`, a node on field links first waits for a census of its region."""
+    path = CONFIRMED_CHANGES_PATH if confirms_majority else CHANGES_PATH
+    try:
+        return _RECEIPT_DECODER.decode(client.send_request("POST", path, json.encode(changes)))
+    except MsgspecError as error:
+        raise NodeError(client.url, f"invalid response to POST {path}: {error}") from None
+    except NodeError as error:
+        # Release 0.5.0 lacks that route.
+        if confirms_majority and error.status == HTTPStatus.NOT_FOUND:
+            return post_changes(client, changes, confirms_majority=False)
+        raise
 
 
 def search_bodies(gateways: Sequence[Gateway], node_count: int, missing: BitMap) -> Iterator[bytes]:

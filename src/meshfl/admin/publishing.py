@@ -28,8 +28,9 @@ from meshfl.admin.registry import (
 )
 from meshfl.admin.replay import add_current_revocations, adopt_changes, discard_changes
 from meshfl.admin.resolution import (
-    apply_kept_directives,
     issue_resolution,
+    list_kept_directives,
+    merge_settings,
     repeat_generation,
     restore_routes,
     revoke_discarded_voters,
@@ -201,16 +202,18 @@ def synchronize_changes(
             state, gateways, ignores_conflicts=bool(kept_side), allows_missing=revokes_missing
         )
         chains = [former_changes, *_list_fleet_branches(state, gateways)] if kept_side else []
+        directives = []
         if kept_side:
             _mark_unpublished_bodies(state, gateways)
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
-            issue_resolution(state, max(terms) + 1)
-            apply_kept_directives(state, _get_newest_fleet(gateways), chains)
+            directives = list_kept_directives(state, _get_newest_fleet(gateways), chains)
+            issue_resolution(state, max(terms) + 1, directives)
             for directory in filter(Path.exists, discarded_directories):
                 name = f"discarded-{max(terms)}-{directory.name}"
                 transaction.stage_rename(directory, directory.with_name(name))
-        if adopted_count and not region_name:
-            write_changed_settings(state_directory, _get_newest_fleet(gateways).changed_settings)
+        if (adopted_count or kept_side) and not region_name:
+            values = _get_newest_fleet(gateways).changed_settings | merge_settings(directives)
+            write_changed_settings(state_directory, values)
         missing_nodes = [entry.name for entry in revoke_missing_devices(state)]
         is_list_outdated = any(gateway.head.reaches_majority for gateway in gateways) and (
             {e.config for e in state.list_saved_entries()} != {e.config for e in state.entries}

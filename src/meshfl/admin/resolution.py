@@ -1,6 +1,6 @@
 """The signed changes that end a conflict between two branches of changes."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 from msgspec import msgpack
@@ -38,8 +38,8 @@ from meshfl.protocol.policy import (
 from meshfl.protocol.settings import FleetSettings
 
 
-def issue_resolution(state: OperatorState, term: int) -> None:
-    """Sign the first change of `term`. The caller saves the registry.
+def issue_resolution(state: OperatorState, term: int, directives: Sequence[Directive] = ()) -> None:
+    """Sign the first change of `term`, and then `directives`. The caller saves the registry.
 
     Serial numbers follow the clock, so its incarnation also exceeds those of an unknown branch.
     """
@@ -49,17 +49,20 @@ def issue_resolution(state: OperatorState, term: int) -> None:
         ResolveConflict(),
         tuple(map(msgpack.encode, registry.branch_revocations.values())),
         incarnation=registry.allocate_serial(),
+        remaining_count=1 + len(directives),
     )
     issue_change(state, lambda _: resolution, term)
+    for count, directive in zip(range(len(directives), 0, -1), directives, strict=True):
+        issue_change(state, partial(PolicyChange, directive=directive, remaining_count=count))
 
 
-def apply_kept_directives(
+def list_kept_directives(
     state: OperatorState, fleet: FleetInfo, other_chains: Sequence[Sequence[bytes]]
-) -> None:
-    """After the resolution, sign what takes the policy of the epoch `fleet` to the kept one.
+) -> list[Directive]:
+    """Return what a resolution signs to take the policy of the epoch `fleet` to the kept one.
 
-    Once an epoch has applied a directive of another branch, it follows only the new term. So this
-    reverses that branch, and repeats the kept directives that no epoch has applied.
+    Once an epoch has applied a directive of another branch, it follows only the new term. So these
+    reverse that branch, and repeat the kept directives that no epoch has applied.
     """
     registry, applied_hash = state.registry, bytes.fromhex(fleet.applied_change_hash)
     kept_hashes = list_chain_hashes(registry.changes)
@@ -78,16 +81,20 @@ def apply_kept_directives(
             if not _is_effect_missing(directives[sequence], fleet):
                 break
             start = sequence
-    signed: list[Directive] = []
-    if applied_hash not in kept_hashes:
-        common = [directives[sequence] for sequence in directives if sequence < start]
-        discarded_names = _list_discarded_settings(state, other_chains)
-        settings = registry.nodes[0].config.settings
-        signed += _restore_settings(common, fleet, settings, discarded_names)
-        signed += _restore_freezes(common, fleet)
-    signed += (directives[sequence] for sequence in directives if sequence >= start)
-    for directive in signed:
-        issue_change(state, partial(PolicyChange, directive=directive))
+    pending: list[Directive] = [directives[number] for number in directives if number >= start]
+    if applied_hash in kept_hashes:
+        return pending
+    common = [directives[sequence] for sequence in directives if sequence < start]
+    discarded = _list_discarded_directives(state, other_chains)
+    names = {name for item in discarded if isinstance(item, SetSettings) for name, _ in item.values}
+    settings = _restore_settings(common, fleet, registry.nodes[0].config.settings, names, pending)
+    frozen = {cluster.cluster_id: cluster.frozen for cluster in fleet.clusters}
+    if merge_settings(settings).keys() & MODEL_SETTINGS:
+        # A freeze would refuse these settings, and they end the chains of all rollbacks.
+        resumed = _restore_freezes(common, dict.fromkeys(frozen, False))
+        return [SetFrozen(False), *settings, *resumed, *pending]
+    rollbacks = _reverse_rollbacks(directives.values(), discarded if applied else None, fleet)
+    return [*settings, *_restore_freezes(common, frozen), *rollbacks, *pending]
 
 
 def repeat_generation(state: OperatorState, other_chains: Sequence[Sequence[bytes]]) -> None:
@@ -101,11 +108,16 @@ def repeat_generation(state: OperatorState, other_chains: Sequence[Sequence[byte
         issue_change(state, partial(PolicyChange, directive=StartGeneration(first_epoch)))
 
 
-def _list_discarded_settings(state: OperatorState, chains: Sequence[Sequence[bytes]]) -> set[str]:
+def _list_discarded_directives(
+    state: OperatorState, chains: Sequence[Sequence[bytes]]
+) -> list[Directive]:
     discarded = {signed for chain in chains for signed in chain} - set(state.registry.changes)
     changes = (open_change(signed, state.authority.verify_signature) for signed in discarded)
-    directives = (change.directive for change in changes if isinstance(change, PolicyChange))
-    return {name for item in directives if isinstance(item, SetSettings) for name, _ in item.values}
+    return [change.directive for change in changes if isinstance(change, PolicyChange)]
+
+
+def merge_settings(directives: Iterable[Directive]) -> dict[str, object]:
+    return dict(pair for d in directives if isinstance(d, SetSettings) for pair in d.values)
 
 
 def _restore_settings(
@@ -113,8 +125,9 @@ def _restore_settings(
     fleet: FleetInfo,
     settings: FleetSettings,
     discarded_names: Collection[str] = (),
+    pending: Sequence[Directive] = (),
 ) -> list[Directive]:
-    """Another horizon or model stays, since the former would replace all models once more."""
+    """A value stays if the `pending` directives end with it, since a horizon ends all chains."""
     expected = {name: getattr(settings, name, v) for name, v in fleet.changed_settings.items()}
     for directive in (item for item in directives if isinstance(item, SetSettings)):
         # The fleet refuses a directive as a whole. A tried setting then has its former value,
@@ -129,7 +142,7 @@ def _restore_settings(
     values = tuple(
         (name, expected[name])
         for name, value in fleet.changed_settings.items()
-        if value != expected[name] and name not in MODEL_SETTINGS
+        if value not in (expected[name], merge_settings(pending).get(name))
     )
     # A refusal of the tried settings must not affect the others.
     tried_values = tuple(pair for pair in values if pair[0] in TRIED_SETTINGS)
@@ -137,8 +150,37 @@ def _restore_settings(
     return [SetSettings(part) for part in (other_values, tried_values) if part]
 
 
-def _restore_freezes(directives: Sequence[Directive], fleet: FleetInfo) -> list[Directive]:
-    actual = {cluster.cluster_id: cluster.frozen for cluster in fleet.clusters}
+def _reverse_rollbacks(
+    kept: Collection[Directive], discarded: Collection[Directive] | None, fleet: FleetInfo
+) -> Iterator[Directive]:
+    """Roll each cluster back to the version that its first discarded rollback has replaced.
+
+    `discarded` is None if no reached node has the applied branch.
+    """
+    cluster_ids = [cluster.cluster_id for cluster in fleet.clusters]
+
+    def list_targets(directives: Iterable[Directive]) -> set[tuple[str, int]]:
+        rollbacks = (item for item in directives if isinstance(item, Rollback))
+        return {(resolve_cluster_id(r.cluster_id, cluster_ids), r.version) for r in rollbacks}
+
+    kept_targets, discarded_targets = list_targets(kept), list_targets(discarded or ())
+    for cluster in fleet.clusters:
+        ranges, restored_version = list(cluster.rollback_ranges), 0
+        if cluster.rollback and cluster.rollback.state == "pending":
+            ranges.append((cluster.rollback.version, cluster.version))
+        for version, replaced_version in reversed(ranges):
+            target = cluster.cluster_id, version
+            if target in kept_targets or not (discarded is None or target in discarded_targets):
+                break
+            restored_version = replaced_version
+        if restored_version:
+            yield Rollback(cluster.cluster_id, restored_version)
+
+
+def _restore_freezes(
+    directives: Sequence[Directive], actual: Mapping[str, bool]
+) -> list[Directive]:
+    """`actual` tells for each cluster whether it is frozen."""
     is_frozen, exceptions = False, dict[str, bool]()
     for directive in (item for item in directives if isinstance(item, SetFrozen)):
         if directive.cluster_id is None:

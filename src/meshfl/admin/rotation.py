@@ -21,8 +21,9 @@ from msgspec.structs import replace
 
 from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS, Authority, encode_private_key
 from meshfl.admin.change_signing import issue_change
-from meshfl.admin.control import reserve_rotation
-from meshfl.admin.publishing import ChangeConflictError, FleetChange
+from meshfl.admin.control import check_reservation, reserve_rotation
+from meshfl.admin.delivery import Outcome
+from meshfl.admin.publishing import ChangeConflictError, FleetChange, synchronize_changes
 from meshfl.admin.regional_changes import RegionalChanges, open_regional_changes
 from meshfl.admin.registry import (
     AUTHORITY_KEY_FILE,
@@ -60,15 +61,26 @@ def create_successor(state_directory: Path, urls: Sequence[str]) -> None:
             _write_history(state_directory, successor.history)
 
 
-def reserve_successor(state_directory: Path, urls: Sequence[str], wait_seconds: float) -> None:
-    """Run step 2, unless the successor has been introduced."""
+def reserve_successor(
+    state_directory: Path, urls: Sequence[str], wait_seconds: float, *, is_only_copy: bool = False
+) -> None:
+    """Run step 2, unless the successor has been introduced.
+
+    `is_only_copy` replaces another copy's reservation. Without an epoch, it suffices that the own
+    one reaches a majority, which only one side of a cut has.
+    """
     if not is_rotating(state_directory):
         return
     history = read_authorities(state_directory)[0].history
     region = list_active_regions(state_directory)[0] or None
     try:
         fleet = reserve_rotation(
-            state_directory, history, urls=urls, wait_seconds=wait_seconds, region=region
+            state_directory,
+            history,
+            replaces_reservation=is_only_copy,
+            urls=urls,
+            wait_seconds=wait_seconds,
+            region=region,
         )
     except ChangeConflictError:
         raise MeshflError(
@@ -76,13 +88,19 @@ def reserve_successor(state_directory: Path, urls: Sequence[str], wait_seconds: 
             "has not advanced; run `meshfl device publish --keep local` in the copy that is right, "
             "and rotate only from that one"
         ) from None
-    if fleet is None:
-        label = f" of the {describe_regions([region])}" if region else ""
-        raise MeshflError(
-            f"no epoch{label} has committed the rotation's reservation within {wait_seconds:g} s, "
-            "so the old key still signs; repeat the command once there is a quorum, or pass "
-            "--only-copy if no other copy of the state directory has started a rotation"
-        )
+    if fleet is not None:
+        return
+    advice = "pass --only-copy if no other copy of the state directory has started a rotation"
+    if is_only_copy:
+        change, _ = synchronize_changes(state_directory, urls, region_name=region or "")
+        if change.delivery.outcome is Outcome.SPREADING:
+            return
+        advice = "add --force to rotate without contact to a majority of the voters"
+    label = f" of the {describe_regions([region])}" if region else ""
+    raise MeshflError(
+        f"no epoch{label} has committed the rotation's reservation within {wait_seconds:g} s, so "
+        f"the old key still signs; repeat the command once there is a quorum, or {advice}"
+    )
 
 
 def introduce_successor(
@@ -100,6 +118,8 @@ def introduce_successor(
             if history.successors[-1] not in (
                 c.successor for c in registry.list_authority_changes()
             ):
+                if not force:
+                    check_reservation(registry, history)
                 _issue_authority_change(state, history)
                 state.authority = select_authority(state_directory, registry)
                 _issue_authority_change(state, history)

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
-from itertools import chain
+from itertools import chain, compress
 from pathlib import Path
 
 from msgspec import json, msgpack
@@ -107,10 +107,21 @@ def publish_weather(
         unreached_regions=find_separated_regions(
             starts, active_regions, adjacent_regions.__getitem__
         ),
-        isolated_urls=[
-            c.url for c, i in infos.items() if c.url in stored_urls and not i.reaches_majority
-        ],
+        isolated_urls=_list_isolated_urls([c for c in infos if c.url in stored_urls]),
     )
+
+
+def _list_isolated_urls(clients: Sequence[NodeClient]) -> list[str]:
+    from meshfl.admin.gateways import post_changes
+
+    def is_isolated(client: NodeClient) -> bool:
+        try:
+            return not post_changes(client, [], confirms_majority=True).reaches_majority
+        except NodeError:
+            return True
+
+    with ThreadPoolExecutor(PARALLEL_REQUEST_COUNT) as executor:
+        return [client.url for client in compress(clients, executor.map(is_isolated, clients))]
 
 
 def select_new_issues(issues: Sequence[Issue], info: WeatherInfo) -> list[Issue]:

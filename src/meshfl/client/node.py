@@ -57,6 +57,8 @@ MAX_QUERY_COUNT = 16
 # The clients of all regions behind one gateway leave some of those to other users.
 MAX_FORWARDED_COUNT = 12
 CHANGES_PATH = "/v1/changes"
+# The receipt of this route rests on a new count of the voters, and not on the last round.
+CONFIRMED_CHANGES_PATH = f"{CHANGES_PATH}/confirmed"
 # A POST to these takes the read token, since only the authority's signature makes it valid.
 SIGNED_PATHS = CHANGES_PATH, WEATHER_PATH
 CHANGE_LOG_PATH = "/v1/change-log"

@@ -216,6 +216,13 @@ OPERATIONS = (
         request=list[bytes],
     ),
     Operation(
+        "postConfirmedChanges",
+        "/v1/changes/confirmed",
+        "The same after a new count of the voters; repeat the request after status 202",
+        schema.ChangeReceipt,
+        request=list[bytes],
+    ),
+    Operation(
         "postEnrollments",
         enrollments.ENROLLMENTS_PATH,
         "Deliver the signed bodies of enrollments, after their change",

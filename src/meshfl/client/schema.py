@@ -227,6 +227,8 @@ class ClusterInfo(Struct, frozen=True):
     learner_count: int = 0
     # Equal for the clusters of one kind of load in all connected regions.
     group_id: str = ""
+    # For each committed rollback, oldest first: its target, and the version that it replaced.
+    rollback_ranges: list[tuple[int, int]] = []
 
 
 class ProblemDevice(Struct, frozen=True):

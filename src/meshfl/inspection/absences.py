@@ -10,6 +10,7 @@ from collections.abc import Callable
 from itertools import pairwise
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.inspection.wire.messages import (
@@ -52,7 +53,7 @@ class AbsenceLog:
         self._present: AbstractBitMap = BitMap()
         self._start_time = -math.inf
         self._end_time: float | None = None
-        self._has_quorum = False
+        self._has_quorum = self._has_majority = False
 
     def add_wave(
         self,
@@ -76,6 +77,18 @@ class AbsenceLog:
                 self._merge_groups(end_time)
         self._absent, self._present, self._has_quorum = absent, present, has_quorum
         self._start_time, self._end_time = start_time, end_time
+        self._has_majority = 2 * len(absent) < len(roster)
+
+    def poll_new_page(
+        self, start_index: int, min_start_time: float, now: float
+    ) -> AbsencePage | QueryFailure | None:
+        """Request a census and return None, until a wave from `min_start_time` on has ended."""
+        if self._start_time < min_start_time:
+            self._request_census()
+            return None
+        page = self.build_page(start_index, now)
+        is_page = isinstance(page, AbsencePage)
+        return replace(page, has_majority=self._has_majority) if is_page else page
 
     def explain_absence(self, index: int, now: float) -> QueryFailure | None:
         """Return None if device `index` answered the newest wave, or if no wave has ended."""

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from meshfl.inspection.relay import QueryRelay, compute_limits, is_target_link_down
 from meshfl.inspection.wire.messages import (
+    AbsenceQuery,
     InspectionRequest,
     Query,
     QueryFailure,
@@ -45,6 +46,7 @@ class QueryAttempts:
         """`on_result` is called once, unless the device stops before."""
         self._port, self._relay, self._draw_nonce, self._query = port, relay, draw_nonce, query
         self._on_result: ResultCallback | None = on_result
+        self._start_time = port.get_time()
         self._lost_relay_count = 0
         self._refusal_counts: Counter[str] = Counter()
         # That of the newest attempt that has ended.
@@ -66,6 +68,10 @@ class QueryAttempts:
             return
         if isinstance(query := self._query, RegionRequest):
             self._query = replace(query, attempt_index=query.attempt_index + 1)
+        elif isinstance(query, AbsenceQuery) and query.max_age_seconds is not None:
+            # All attempts share one wave.
+            elapsed_seconds = int(self._port.get_time() - self._start_time)
+            query = replace(query, max_age_seconds=query.max_age_seconds + elapsed_seconds)
         request = InspectionRequest(self._draw_nonce(), False, query)
         self._relay.handle_request(request, self._handle_result)
 

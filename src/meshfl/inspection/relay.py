@@ -42,6 +42,7 @@ from meshfl.protocol.wire import NO_DEVICE
 
 MAX_PENDING_COUNT = 16
 BURST_COUNT = 16
+WAVE_POLL_SECONDS = 0.1
 _ROUTE_FAILURES = "absent", "link_down", "no_route", "no_border"
 
 
@@ -154,6 +155,8 @@ class QueryRelay:
             self._port.serve_request(query, on_result)
         elif log is None and not request.is_descending:
             self._forward_request(self._tree.parent, request, on_result)
+        elif isinstance(query, AbsenceQuery) and query.max_age_seconds is not None:
+            self._await_wave(query.start_index, now - query.max_age_seconds, on_result)
         elif isinstance(query, AbsenceQuery):
             on_result(log.build_page(query.start_index, now) if log else QueryFailure("no_route"))
         elif isinstance(query, BorderQuery):
@@ -165,6 +168,18 @@ class QueryRelay:
         else:
             descending = InspectionRequest(request.nonce, True, query)
             self._forward_request(self.find_next_hop(target), descending, on_result)
+
+    def _await_wave(
+        self, start_index: int, min_start_time: float, on_result: ResultCallback
+    ) -> None:
+        log, now = self._device.get_absence_log(), self._port.get_time()
+        if log is None or now > min_start_time + FIELD_LIMITS.timeout_seconds:
+            on_result(QueryFailure("no_route"))
+        elif page := log.poll_new_page(start_index, min_start_time, now):
+            on_result(page)
+        else:
+            poll_wave = partial(self._await_wave, start_index, min_start_time, on_result)
+            self._port.call_later(WAVE_POLL_SECONDS, poll_wave)
 
     def _descend_to_border(
         self, nonce: int, query: RegionRequest, on_result: ResultCallback

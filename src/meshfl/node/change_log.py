@@ -296,7 +296,7 @@ class ChangeLog(ChangeChain):
                 self._minimum_serials |= change.minimum_serials
             case PolicyChange():
                 self.directives[change.sequence] = LinkedDirective(
-                    change.directive, change.term, self.head_hash
+                    change.directive, change.term, self.head_hash, change.remaining_count
                 )
             case DeviceRevocation():
                 self.revoked_devices.add(change.index)

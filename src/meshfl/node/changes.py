@@ -185,6 +185,8 @@ class PolicyChange(BaseChange, frozen=True, tag="policy"):
     # 0.4.0 listed the known ones in `devices`, from encode_indexes.
     devices: bytes = b""
     incarnation: int = 0
+    # Counts down to 1 over a ResolveConflict and the directives that were signed with it.
+    remaining_count: int = 0
 
 
 class AuthorityChange(BaseChange, frozen=True, tag="authority"):

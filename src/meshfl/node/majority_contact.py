@@ -1,18 +1,13 @@
 """Tells the operator's commands whether what they give to this node spreads through its region."""
 
-import asyncio
-from functools import partial
-
 from meshfl.host.host import Host
+from meshfl.inspection.wire.messages import AbsencePage, AbsenceQuery
 from meshfl.mesh.majority import has_majority
-from meshfl.mesh.position import ATTACHED, ROOT, Position
-from meshfl.node.driver import HostDriver
-from meshfl.protocol.effects import Port
+from meshfl.node.assembly import Node
+from meshfl.node.http.mesh_queries import MeshQueries
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
-# A packet this recent proves a link, so the pages of one upload share a probe.
-MAX_SILENCE_SECONDS = 1.0
-PROBE_TIMEOUT_SECONDS = 5.0
-POLL_SECONDS = 0.05
+_NEW_COUNT_QUERY = AbsenceQuery(MAX_DEVICE_COUNT - 1, max_age_seconds=0)
 
 
 def reaches_majority(host: Host) -> bool:
@@ -21,43 +16,27 @@ def reaches_majority(host: Host) -> bool:
     return device is not None and has_majority(device.waves, device.tree, device.get_head())
 
 
-async def confirm_majority(driver: HostDriver) -> bool:
-    """Like `reaches_majority`. Between rounds, field links are silent, so probe those of the tree.
+class MajorityCheck:
+    """Field links are silent between rounds, so only a new wave shows a cut anywhere in a tree."""
 
-    This detects a cut next to the device. A more distant one shows only in the next wave.
-    """
-    if (device := driver.host.find_current_device()) is None or not reaches_majority(driver.host):
+    def __init__(self, node: Node, *, is_forwarded: bool) -> None:
+        self._node, self._is_forwarded = node, is_forwarded
+        self._queries = MeshQueries(node)
+
+    async def poll_result(self) -> bool | None:
+        """Like `reaches_majority`, for a wave that starts after the first call. None while pending.
+
+        A forwarded request waits for the result, since each repetition crosses the mesh.
+        """
+        host = self._node.host
+        while (device := host.find_current_device()) and reaches_majority(host):
+            if not device.port.has_field_links:
+                return True
+            result, _ = await self._queries.poll_query(_NEW_COUNT_QUERY)
+            if result is not None:
+                return isinstance(result, AbsencePage) and result.has_majority
+            if not self._is_forwarded:
+                return None
+        # A later command must not share a query that has started before this failure.
+        self._queries = MeshQueries(self._node)
         return False
-    if not device.port.has_field_links:
-        return True
-    start_time, position = driver.get_time(), device.waves.position
-    min_receive_time, roster_size = start_time - MAX_SILENCE_SECONDS, len(device.get_head().roster)
-    is_confirmed = partial(
-        _has_heard_majority, device.port, position, roster_size, min_receive_time
-    )
-    if is_confirmed():
-        return True
-    for neighbor in position.children if position.state == ROOT else [position.parent]:
-        device.port.call_later(0, partial(device.port.probe_link, neighbor))
-    driver.schedule_slice()
-    while driver.get_time() < start_time + PROBE_TIMEOUT_SECONDS:
-        await asyncio.sleep(POLL_SECONDS)
-        if is_confirmed():
-            return reaches_majority(driver.host)
-    return False
-
-
-def _has_heard_majority(
-    port: Port, position: Position, roster_size: int, min_receive_time: float
-) -> bool:
-    """Return whether it has heard its parent or, as the root, subtrees with most of the roster."""
-
-    def has_heard(neighbor: int) -> bool:
-        if not port.is_remote(neighbor):
-            return True
-        return port.get_time() - port.get_silence_seconds(neighbor) >= min_receive_time
-
-    if position.state != ROOT:
-        return position.state == ATTACHED and has_heard(position.parent)
-    counts = (reply.device_count for child, reply in position.children.items() if has_heard(child))
-    return 2 * (1 + sum(counts)) > roster_size

@@ -90,7 +90,7 @@ class Activate(Struct, frozen=True, tag="activate"):
 
 
 class ReserveRotation(Struct, frozen=True, tag="reserve_rotation"):
-    """Only the first of a chain's reservations for an authority's number may be introduced."""
+    """Only the last of a chain's reservations for an authority's number may be introduced."""
 
     authority_number: int
     # Identifies the certificate of that authority.
@@ -119,6 +119,8 @@ class LinkedDirective(Struct, frozen=True):
     term: int
     # Covers the signed changes up to and including this one.
     chain_hash: bytes
+    # See meshfl.node.changes.PolicyChange.
+    remaining_count: int = 0
 
 
 class Policy(Struct, frozen=True, array_like=True):
@@ -161,11 +163,20 @@ class Policy(Struct, frozen=True, array_like=True):
     def list_pending(
         self, directives: Mapping[int, LinkedDirective]
     ) -> Iterator[tuple[int, LinkedDirective]]:
-        """Yield what remains to be applied. Of a conflicting chain, only a higher term counts."""
-        is_same_chain = self.follows_chain(directives)
+        """Yield what remains to be applied. Of a conflicting chain, only a higher term counts.
+
+        A policy that follows the kept chain passes a resolution and its directives in one step
+        without effect, since those repeat what it has applied.
+        """
+        is_same_chain, term = self.follows_chain(directives), self.term
         for sequence, linked in directives.items():
-            if linked.term > self.term or (is_same_chain and sequence >= self.change_count):
-                yield sequence, linked
+            if linked.term <= self.term and not (is_same_chain and sequence >= self.change_count):
+                continue
+            is_repeated = is_same_chain and linked.term > term and linked.remaining_count > 0
+            if is_repeated and linked.remaining_count > 1:
+                continue
+            is_same_chain, term = True, linked.term
+            yield sequence, replace(linked, directive=ResolveConflict()) if is_repeated else linked
 
     def has_frozen_cluster(self, cluster_ids: Collection[str]) -> bool:
         """With no `cluster_ids`, any freeze counts."""

@@ -53,6 +53,9 @@ class AbsenceQuery(WireStruct, frozen=True, tag=2):
     """Asks the root for the absent voters from `start_index` on."""
 
     start_index: DeviceIndex
+    # The root answers only from a wave that started at most this long before the query arrived,
+    # and starts a census for that. Release 0.5.0 drops the field.
+    max_age_seconds: Count | None = None
 
 
 class BorderQuery(WireStruct, frozen=True, tag=3):
@@ -108,6 +111,8 @@ class AbsencePage(WireStruct, frozen=True, tag=2):
     # The time since the end of the root's newest wave, and whether that had a quorum.
     age_seconds: Count
     has_quorum: bool
+    # For a query with `max_age_seconds`, whether that wave counted over half of the voters.
+    has_majority: bool = True
 
 
 class QueryFailure(WireStruct, frozen=True, tag=3):

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from http import HTTPStatus
 from typing import Annotated
 
 from aiohttp import web
@@ -9,14 +10,14 @@ from msgspec import Meta, Struct, msgpack
 
 from meshfl.client import schema
 from meshfl.client.enrollments import ENROLLMENTS_PATH, PAGE_BYTES, SEARCH_PATH, EnrollmentSearch
-from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH
+from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH, CONFIRMED_CHANGES_PATH
 from meshfl.errors import InputError, StorageError
 from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.assembly import Node
 from meshfl.node.changes import open_change
 from meshfl.node.credentials import hash_certificate
-from meshfl.node.http.requests import BodyReader, build_json, decode_body, parse_query
-from meshfl.node.majority_contact import confirm_majority, reaches_majority
+from meshfl.node.http.requests import BodyReader, build_error, build_json, decode_body, parse_query
+from meshfl.node.majority_contact import MajorityCheck, reaches_majority
 
 
 class ChangeQuery(Struct):
@@ -25,14 +26,16 @@ class ChangeQuery(Struct):
 
 
 class ChangeHandlers:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, *, is_forwarded: bool) -> None:
         self._node = node
+        self._majority_check = MajorityCheck(node, is_forwarded=is_forwarded)
         self._body_reader = BodyReader(node.driver.request_gate)
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
             web.get(CHANGE_LOG_PATH, self._get_changes),
             web.post(CHANGES_PATH, self._post_changes),
+            web.post(CONFIRMED_CHANGES_PATH, self._post_changes),
             web.post(ENROLLMENTS_PATH, self._post_enrollments),
             web.post(SEARCH_PATH, self._search_enrollments),
         ]
@@ -72,11 +75,16 @@ class ChangeHandlers:
     async def _post_changes(self, request: web.Request) -> web.Response:
         async with self._body_reader.read_body(request) as body:
             signed_changes = decode_body(body, list[bytes], "a list of base64 strings")
-            return await self._store_changes(signed_changes)
+            # A change may remove the link on which it has just been passed on, so count first.
+            is_connected: bool | None = reaches_majority(self._node.host)
+            if request.path == CONFIRMED_CHANGES_PATH:
+                is_connected = await self._majority_check.poll_result()
+            if is_connected is None:
+                return build_error(HTTPStatus.ACCEPTED, "a census is under way; repeat the request")
+            return await self._store_changes(signed_changes, is_connected)
 
-    async def _store_changes(self, signed_changes: list[bytes]) -> web.Response:
-        # A change may remove the link on which it has just been passed on.
-        has_conflict, is_connected = False, await confirm_majority(self._node.driver)
+    async def _store_changes(self, signed_changes: list[bytes], is_connected: bool) -> web.Response:
+        has_conflict = False
         for signed_change in signed_changes:
             self._node.receive_change(signed_change)
             # Only the last one counts, since a higher term adopts the changes before it.

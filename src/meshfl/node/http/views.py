@@ -170,6 +170,11 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
             failed_round_count=entry.failure_count,
             learner_count=len(decode_indexes(entry.learners)),
             group_id=group_id,
+            rollback_ranges=[
+                (item.target_version, item.last_version)
+                for item in policy.withdrawals
+                if item.cluster_id == entry.head.cluster_id
+            ],
         )
         for entry, member_count, group_id in zip(
             epoch.record.clusters, member_counts, group_ids, strict=True
