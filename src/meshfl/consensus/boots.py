@@ -14,7 +14,6 @@ node may disagree on that need: once a record names one, the other must claim th
 """
 
 from collections.abc import Collection, Iterable
-from operator import attrgetter
 
 from pyroaring import AbstractBitMap
 
@@ -25,8 +24,6 @@ from meshfl.protocol.round_messages import MAX_CLAIM_COUNT, BootClaim
 # About this many nodes of a region need a name, which takes about 17 bytes.
 NAMED_NODE_COUNT = 1024
 FIELD_NAMED_NODE_COUNT = 256
-
-_get_head_epoch = attrgetter("head_epoch")
 
 
 def build_boot(
@@ -44,9 +41,7 @@ def build_boot(
 
 def merge_claims(older: Iterable[BootClaim], newer: Iterable[BootClaim]) -> tuple[BootClaim, ...]:
     """Return each node's newest claim."""
-    newest = {}
-    for claim in sorted((*older, *newer), key=_get_head_epoch):
-        newest[claim.key] = claim
+    newest = {claim.key: claim for claim in sorted((*older, *newer), key=lambda c: c.head_epoch)}
     return tuple(newest.values())[-MAX_CLAIM_COUNT:]
 
 

@@ -18,6 +18,8 @@ from meshfl.device.device import Device
 MAX_HEAD_COUNT = 5
 # A disk that fails again in the requested round doubles the poll interval, up to this factor.
 MAX_BACKOFF_FACTOR = 64
+# A poll of this many devices takes about 30 ms. With more, the interval grows in proportion.
+POLL_DEVICE_COUNT = 20_000
 
 
 @dataclass(slots=True)
@@ -86,7 +88,8 @@ class EarlyRounds:
             self._backoff_factor, self._has_asked = 1, False
 
     def _schedule_poll(self, now: float) -> None:
-        self.deadline = min(self.deadline, now + self._backoff_factor * self._poll_seconds)
+        factor = self._backoff_factor * max(1, len(self._requests) / POLL_DEVICE_COUNT)
+        self.deadline = min(self.deadline, now + factor * self._poll_seconds)
 
     def _send_request(self, device: Device, request: _Request) -> bool:
         """Return whether to poll `device` again. A root ignores a request that crosses a round."""
