@@ -147,6 +147,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Time to model at 400,000 devices](time-to-model.md)
 - [The cost of the survey outside the protocol](survey-cost.md)
 - [The cold start](cold-start.md)
+- [Winning back the choice wave](cold-start-cpu.md)
 - [What `meshfl up` adds to the time to model](launcher-overhead.md)
 - [The time of a steady round](round-time.md)
 - [Serving a version before the next round starts](commit-before-collect.md)
