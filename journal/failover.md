@@ -217,3 +217,19 @@ of seed 1 had taken over 5 s after the freeze, with an epoch that saved no versi
 I expected the missing cost in the model's arithmetic, which the simulator does not charge. It is too small: 12 µs per merge and 0.9 ms per
 candidate. At 50 µs a message instead of 30, the 100 machines take 0.70 s, but no measurement supports that value, so the profile is unchanged.
 The simulator also lacks the longer rounds of the residual layer and the suspension of a resumed node. **The bound of 25% is not shown for 1,000 machines.**
+
+## The far fragments join late
+
+**Problem.** With 12,500 devices per node, the standby's first collect wave takes 2.1 to 3.1 s instead of 1.5 s, although the nodes compute no more than usual. In a simulation, the
+fragment opposite the standby joins 0.7 to 2 s after the kill. Only the standby's own fragment searches its border, so the others wait for a restarted device to touch both trees, or for their timeout.
+
+Simulated with `python -m experiments.scaled_nodes kill --rounds 2 --nodes 32 --scale 30 --seeds 11 12 13 14 15 16 17`, in seconds between two versions of all clusters:
+
+| Variant | Median | Mean | Worst |
+|---|---|---|---|
+| The search descends one further node (kept) | 3.5 | 3.9 | 6.0 |
+| It descends three | 3.7 | 3.9 | 5.9 |
+| No search; each border device that joins a tree of a later term contacts another node | 3.9 | 4.0 | 4.6 |
+
+In the worst case, the standby had a twelfth of the fleet, ended two collect waves without a quorum, and took a census. The last variant prevents that, but its first wave is 0.5 s longer
+in most kills, probably because fragments merge far from their roots and reverse long paths. Neither was kept.

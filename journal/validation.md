@@ -73,3 +73,35 @@ A first rejection used to give the cluster no version. On the testbed at 50 kbit
 that kept changing, 4 of 6 rounds in a row left some cluster without one, although all members trained.
 A restarted device serves only a version that is newer than its boot, so two returned devices waited 165
 and 213 s, against a limit of 150. Every rejection now commits the head's model again.
+
+## Validation on large nodes
+
+**Problem.** On 40 machines, the proposer's node solved and validated alone for 0.41 s of a round of 2.03 s. On 32 cores, some validations took 1 to 3 s.
+
+**Wrong guess: that the solution matters.** It takes 13 ms for 8 clusters. I timed each node's slices during the validations of a simulation with the real model, 6 nodes
+of 10,000 devices and 5% churn (CPU time on a busy machine, one run of 7 rounds per row). A member scores a linear candidate in 1 ms, and a new adapter in 30 ms.
+
+| Cause | Change | CPU time of the busiest node |
+|---|---|---|
+| Every member that the wave reached scored, also the relays on the path to the two other nodes. The cluster around the root had up to 56 scorers instead of 12, and nearly all scorers shared the root's node | A relay that forwards the whole quota does not score. Each of the 3 nodes that store the candidates gets a third of it | Without an adapter 0.21 to 0.25 s, then 0.09 to 0.10 s. With one 0.59 to 0.92 s, then 0.29 to 0.55 s |
+| If churn cut that path, all clusters lacked a holder. The repetition had 4 times the quota, and all of those members scored | A result with 3 losses and no exception is kept. The repetition has the same quota, and only stores. Any other repetition has about 24 scorers | 2.3 and 3.1 s, in 2 of the 7 rounds. On real nodes, the second wave fell from 2.2 s to 0.05 to 0.21 s |
+
+Both together, measured with `benchmarks/time_to_model.py --devices 400000 --nodes 32 --rounds 9 --sample 20 --seed 829 --fault kill --fault-target proposer --trace`, three alternating runs:
+
+| Figure | 2f93647a | 5c7988c9 |
+|---|---|---|
+| All validations of a run | 4.4, 6.0 and 6.0 s | 2.9, 3.5 and 3.9 s |
+| The longest of a round | 1.2, 1.3 and 3.3 s | 0.5, 0.7 and 1.2 s |
+| The slowest round without a fault | 4.2, 5.1 and 5.8 s | 3.7, 3.8 and 4.2 s |
+| Round, p50 | 3.35, 3.52 and 3.86 s | 3.40, 3.44 and 3.49 s |
+
+So the tail is shorter, and no gain is shown in the median. The second column had 5 repetitions against 2, perhaps because the path now stays open while the other nodes score.
+
+On the simulated radio, members score in parallel, and tall trees route by distance as before. In 52 epochs of 500 devices with 10% churn, a validation took 2.0 s
+instead of 2.1 s, and a device sent 2.9 kB an epoch in both. With 2,000 devices on `regional` (seeds 51 and 52), time to model stayed within 1 s. The median rounds were 30 and 40 s instead of 28 and 33 s, the longest 44 s instead of 55 s,
+and a device sent 7.9 and 8.9 kB instead of 7.9 and 12.5 kB.
+
+**Cost.** A cluster around the root is now judged by 12 members, like every other. If the path to the other nodes is cut, as few as 4 decide.
+
+Not built: more than 3 nodes. Each relay on a path fetches and stores all 16 models, which costs a node about as much as its scoring. Validating during the collect wave would remove
+the wait, but needs two waves at once in one tree.
