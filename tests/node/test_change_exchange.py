@@ -8,15 +8,15 @@ from meshfl.node import change_chain
 from meshfl.node.change_chain import ChangeChain
 from meshfl.node.changes import RevocationBatch, sign_change, skip_verification
 from meshfl.node.transport.change_exchange import MAX_RETRY_SECONDS, ChangeExchange, RetryTimer
-from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
+from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES
 from verification.change_search import SCOPES, ViolationError, build_chain, search_scope
 
 
-def create_exchange(signed_changes, *peer_keys):
+def create_exchange(signed_changes, *peer_keys, max_message_bytes=MAX_DATAGRAM_BYTES):
     chain = ChangeChain(skip_verification)
     for signed_change in signed_changes:
         assert chain.add_change(signed_change)
-    exchange = ChangeExchange(chain, MAX_DATAGRAM_BYTES)
+    exchange = ChangeExchange(chain, max_message_bytes)
     for key in peer_keys:
         exchange.add_peer(key)
     return exchange
@@ -87,3 +87,16 @@ def test_a_download_leaves_a_dead_source():
     for now in range(31):
         deliver_messages(exchanges, now)
     assert exchanges[0].chain.signed_changes == changes
+
+
+def test_one_message_on_a_stream_brings_few_changes_of_a_long_chain():
+    changes = [
+        sign_change(RevocationBatch(sequence, [sequence], [], 0), lambda _: bytes(71))
+        for sequence in range(100)
+    ]
+    exchanges = {
+        0: create_exchange(changes, 1, max_message_bytes=MAX_FRAME_BYTES),
+        1: create_exchange([], 0, max_message_bytes=MAX_FRAME_BYTES),
+    }
+    assert max(map(len, deliver_messages(exchanges, 0))) < 20 * len(changes[-1])
+    assert exchanges[1].chain.signed_changes == changes

@@ -1,9 +1,14 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from meshfl.node import step_queue
+from meshfl.readings.series import Series
+from tests.node.test_reading_owners import open_node
+from tests.node.test_reading_writer import run_async
+from tests.readings.files import START
 
 
 def test_long_work_yields_to_the_event_loop_and_keeps_its_order(monkeypatch):
@@ -31,3 +36,19 @@ def test_long_work_yields_to_the_event_loop_and_keeps_its_order(monkeypatch):
 
     assert asyncio.run(add_work()) == [5, 9, 13, 17, 21, 22]
     assert events == ["short", *["long"] * 20, "later"]
+
+
+@run_async
+async def test_changed_files_of_many_devices_apply_in_slices(tmp_path, monkeypatch):
+    monkeypatch.setattr(step_queue, "SLICE_SECONDS", 0)
+    devices = {index: f"pole-{index}" for index in range(5)}
+    async with open_node(tmp_path, devices) as node:
+        buffer, counts = node.buffer, set()
+        buffer.load_histories(devices)
+        history = Series(START // 900, np.ones(10, np.float32))
+        buffer.read_changed_files = lambda: dict.fromkeys(devices.values(), history)
+        task = asyncio.create_task(node.reload_changed_files())
+        while not task.done():
+            await asyncio.sleep(0)
+            counts.add(sum(buffer.get_window(index).values[-1] == 1 for index in devices))
+        assert counts == set(range(6))

@@ -16,6 +16,14 @@ SLICE_SECONDS = 0.02
 FIRST_SLICE_SECONDS = 0.1
 
 
+async def run_steps(steps: Iterator[None]) -> None:
+    deadline = time.monotonic() + SLICE_SECONDS
+    for _ in steps:
+        if time.monotonic() >= deadline:
+            await yield_until_idle()
+            deadline = time.monotonic() + SLICE_SECONDS
+
+
 class StepQueue:
     def __init__(self, fail_node: Callable[[BaseException], None]) -> None:
         self._fail_node = fail_node

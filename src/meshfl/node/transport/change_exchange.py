@@ -53,6 +53,8 @@ RETRY_SECONDS = 2.0
 MAX_RETRY_SECONDS = 900.0
 # A download moves to another peer after this many unanswered requests in a row.
 ATTEMPTS_PER_SOURCE = 4
+# The receiver applies a chunk in one call, at 15 ms per change with 12,500 devices.
+MAX_CHUNK_CHANGE_COUNT = 16
 
 PeerKey = TypeVar("PeerKey", bound=Hashable)
 
@@ -314,7 +316,8 @@ class ChangeExchange(Generic[PeerKey]):
         ):
             return None
         parts, offset, free_bytes = [], request.offset, self._chunk_bytes
-        for sequence in range(request.sequence, self._get_visible_count(peer)):
+        sequences = range(request.sequence, self._get_visible_count(peer))
+        for sequence in sequences[:MAX_CHUNK_CHANGE_COUNT]:
             if (free_bytes := free_bytes - PART_OVERHEAD_BYTES) <= 0:
                 break
             change = chain.signed_changes[sequence]
