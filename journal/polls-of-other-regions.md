@@ -11,7 +11,7 @@ waited for it (76 s on stream links, measured), and the metrics did not ask at a
 | One background poll per region, started by the caller | Chosen: `client/region_poller.py` |
 
 The node uses the client's route search through `MeshClient`, so that the search exists once. That costs a scraped node one thread per running poll.
-Each poll first tries its last route, since the shared search holds a lock while it waits for a dead region.
+Each poll first tries its last route, which saves a search. The search itself [waits for no silent region](bugs/silent-region-delays-first-poll.md).
 
 A poll counts as failed after the caller's timeout, or three times its last duration, although it goes on. The timeout is 10 s for the page, and
 the poll interval for the metrics, where a slow answer must not reset an alert's timer. Whether a report is outdated is judged when it arrives;

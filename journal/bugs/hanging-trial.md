@@ -15,9 +15,7 @@ failure would approve the settings.
 
 **Cost.** A second interpreter on each node during the trial. A hanging model delays its region's next epoch by the timeout.
 
-**Open.** A model that passes its trial, or fails it on a minority only, still runs in the node's process. While an update
-lasts, that node answers nothing, and its neighbors close their links after about 10 s. A worker thread would need models and
-caches that are safe beside concurrent forecasts. `test_a_node_responds_during_a_long_update` shows this.
+A model that passes its trial runs in the node's process; see [long updates](long-update-blocks-node.md).
 
 **Test.** `test_a_model_that_never_returns_fails_its_trial` and `test_a_change_waits_for_the_outcome_of_a_running_trial` in
 `tests/rounds/test_settings_trial.py`.
