@@ -19,6 +19,7 @@ from meshfl.archive.pull import MAX_DOUBLING_COUNT, Puller, limit_reply
 from meshfl.archive.reports import build_report
 from meshfl.archive.save_relay import SaveRelay
 from meshfl.archive.search import RETRY_HOP_COUNT, ArchiveSearch
+from meshfl.archive.version_deltas import DELTA_LEVEL, encode_versions
 from meshfl.archive.version_lookup import VersionLookup
 from meshfl.archive.wire.messages import (
     ArchiveMessage,
@@ -152,6 +153,8 @@ class ArchiveKeeper:
             return SearchReply(request.nonce, archive.query_versions(request))
         if request.supplier is not None:
             versions = archive.read_rounds(request.rounds if request.supplier == index else {})
+            if self._port.has_field_links and self._log.head.record.level >= DELTA_LEVEL:
+                versions = encode_versions(versions)
             supplied = limit_reply(islice(versions, request.max_count), self._port)
             return SearchReply(request.nonce, tuple(supplied))
         round_count = sum(

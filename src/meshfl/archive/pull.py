@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 from meshfl.archive.search import RETRY_HOP_COUNT, TIMEOUT_HOP_COUNT, ArchiveSearch
+from meshfl.archive.version_deltas import count_version_bytes, decode_versions
 from meshfl.archive.wire.messages import MAX_PULL_COUNT, ArchivedVersion, RangeRequest, SearchReply
 from meshfl.archive.wire.round_coverage import RoundCoverage
 from meshfl.protocol.effects import Port
@@ -33,7 +34,7 @@ def limit_reply(versions: Iterable[ArchivedVersion], port: Port) -> Iterator[Arc
     remaining_bytes = get_budget_bytes(port)
     for archived in versions:
         yield archived
-        if (remaining_bytes := remaining_bytes - len(archived.model)) <= 0:
+        if (remaining_bytes := remaining_bytes - count_version_bytes(archived)) <= 0:
             return
 
 
@@ -54,7 +55,8 @@ class Puller:
         self._on_timer = on_timer
         self._request: RangeRequest | None = None
         self._supplier: int | None = None
-        self._model_bytes = 0
+        # The size of a whole model, and the mean size of each further version of a reply.
+        self._model_bytes = self._version_bytes = 0
         # The requests in a row that brought no version.
         self._failure_count = 0
         # The newest reply's time, and the bytes since the budget was last full.
@@ -79,7 +81,9 @@ class Puller:
                 self._timer_time = due_time
                 port.call_later(delay_seconds, self._on_timer)
             return
-        max_count = credit_bytes // self._model_bytes if self._model_bytes else FIRST_REQUEST_COUNT
+        max_count = FIRST_REQUEST_COUNT
+        if self._model_bytes:
+            max_count = 1 + (credit_bytes - self._model_bytes) // self._version_bytes
         request = RangeRequest(0, rounds, self._supplier, max(1, min(max_count, MAX_PULL_COUNT)))
         self._request = request
         on_timeout = partial(self._handle_reply, request, SearchReply(0))
@@ -98,11 +102,14 @@ class Puller:
         if request is not self._request:
             return
         self._request, now = None, self._port.get_time()
-        if reply.versions:
-            self._platform.archive.add_versions(reply.versions)
-            self._reply_time = now
-            self._reply_bytes += sum(len(version.model) for version in reply.versions)
-            self._model_bytes, self._failure_count = len(reply.versions[-1].model), 0
+        if versions := decode_versions(reply.versions):
+            self._platform.archive.add_versions(versions)
+            sizes = list(map(count_version_bytes, reply.versions))
+            self._reply_time, self._reply_bytes = now, self._reply_bytes + sum(sizes)
+            self._model_bytes, self._failure_count = len(versions[-1].model), 0
+            self._version_bytes = self._model_bytes
+            if any(archived.delta for archived in reply.versions):
+                self._version_bytes = max(sum(sizes[1:]) // max(len(sizes) - 1, 1), 1)
             self._on_result(True)
         elif reply.offer is not None:
             self._supplier = reply.offer[1]

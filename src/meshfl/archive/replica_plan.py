@@ -28,7 +28,7 @@ from meshfl.protocol.records import (
 # A replica is replaced once it has missed this many collect waves in a row: 4 hours by default.
 MAX_ABSENCE_COUNT = 16
 # On field links, the longest absent ones stay for as long as a replacement would pull their chain,
-# at this many versions of the default model per round.
+# at this many versions of the default model per round, which it gets even without deltas.
 FIELD_PULL_COUNT = 12
 
 

@@ -31,6 +31,8 @@ class ArchivedVersion(WireStruct, frozen=True):
     validation_loss: float | None
     # Empty in a listing.
     model: bytes
+    # From level 2, it can replace `model` in a pull; see meshfl.archive.version_deltas.
+    delta: bytes = b""
 
     @property
     def key(self) -> VersionKey:
