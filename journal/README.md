@@ -120,6 +120,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Memory of a one-device node](node-memory.md)
 - [Timers and device errors on an overloaded host](host-overload.md)
 - [Sharing a node's time between training and requests](request-gate.md)
+- [The latency of a forecast during training](forecast-latency.md)
 - [Shedding load, and storing the fits](load-shedding.md)
 - [Separate API tokens](api-tokens.md)
 
