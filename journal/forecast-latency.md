@@ -30,7 +30,23 @@ when all 32 cores are busy, and 8 to 11 ms on the idle machine. The GIL, garbage
 | Fewer NumPy calls: medians, axis moves, window views, and a mixture that ends early | Kept. 4,770 Python calls per forecast became 3,940; release 0.5.0 has 3,990. The outputs of 192 devices are bit-equal |
 | The longest stage of a listing is split, so that its batches grow | Kept; see the listing's row below |
 
-RESULTS
+Measured on 32 cores, old and new alternately. Each value is one run; the host of the marked one was contended (293 s of waits for its CPUs, against 1 to 87 s).
+
+| Figure | 86f8b202 | With these changes |
+|---|---|---|
+| Forecast p99, seeds 811 to 813 | 133, 100, 129 ms | 199 (marked), 62, 51 ms |
+| The slowest forecast | 856, 748, 2,112 ms | 665 (marked), 116, 84 ms |
+| Median round | 3.7, 3.7, 3.9 s | 4.2 (marked), 3.7, 3.5 s |
+| Forecast p99, seeds 821 to 823, with later changes of the protocol | | 69, 57, 50 ms |
+
+The target of 50 ms is thus missed narrowly. The CPU time of a forecast, on three generated fleets of 192 devices at horizon 4:
+
+| Figure | 0.5.0 | With these changes | 86f8b202, on the first benchmark's machine |
+|---|---|---|---|
+| Alone | 7.9, 7.8, 7.8 ms | 8.4, 8.5, 8.4 ms | 11.1, 9.9, 9.8 ms, against 13.1 (marked), 9.7 and 8.4 with the changes |
+| In a listing | 1.14, 1.43, 1.39 ms | 1.27, 1.50, 1.46 ms | 1.52, 1.45, 1.31 ms, against 1.39, 1.39 and 1.22 |
+
+A forecast still takes 5 to 11% longer than in 0.5.0. That is the arithmetic of the mixture's features.
 
 ## What stands in the way
 

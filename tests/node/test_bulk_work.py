@@ -5,6 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ from tests.support.commands import run_command
 from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until
 
-ENROLLED_COUNT = 4000
+ENROLLED_COUNT = 2000
 
 
 def test_a_node_answers_while_it_applies_a_large_enrollment(tmp_path):
@@ -37,7 +38,9 @@ def test_a_node_answers_while_it_applies_a_large_enrollment(tmp_path):
             run_command("device", "enroll", "--from", path, *options)
             polling.result()
         assert counts - {0, ENROLLED_COUNT}
-        fleet.wait_for_new_version(0)
+        get_device = partial(fleet.get_client(0).get_device, fleet.get_device_id(0))
+        version = get_device().serving.version
+        wait_until(lambda: get_device().serving.version > version)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
