@@ -69,4 +69,5 @@ Tried on real nodes with the same trace, each once:
 | A model of 2 MiB, 200 devices per node | 0.46 s. A node then takes 4.5 MB per device |
 | 100,000 readings in one post, for 4,000 devices | Under 0.3 s |
 | An enrollment of 25,000 devices, a revocation of 3,000 | [0.5 s and 0.4 s](bugs/bulk-enrollment-blocks-node.md) |
+| [A year of versions of 8 clusters](bugs/listing-of-one-cluster-blocks-node.md), 1.1 GB | 1.0 s before its fix. The node starts in 13 s, and lists all 280,000 versions in 112 s, on a shared core |
 | [A new readings.parquet](bugs/changed-reading-file-blocks-node.md), [many missed changes](bugs/long-chain-of-changes-blocks-node.md), [full collections](bugs/full-collections-block-large-nodes.md) | Each blocked the node, and was fixed |

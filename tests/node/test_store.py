@@ -2,6 +2,7 @@ import asyncio
 import json
 import random
 import sqlite3
+import sys
 import threading
 from itertools import islice
 
@@ -207,6 +208,28 @@ def test_version_pages_match_the_full_listing(tmp_path, include_unsaved, limit):
         pages = asyncio.run(collect_pages(store))
     hashes = [version.record_hash for page in pages for version in page]
     assert hashes[::-1] == [version.record_hash.hex() for version in expected[::-1][:limit]]
+
+
+@pytest.mark.parametrize("limit", [2, sys.maxsize])
+def test_the_pages_of_one_cluster_skip_a_bounded_number_of_other_rows(tmp_path, limit):
+    async def collect_pages(store):
+        query = NodeQuery(limit, include_unsaved=True, cluster_id="rare")
+        gate = RequestGate(lambda: False)
+        return [page async for page in iterate_version_pages(store, gate, query)]
+
+    numbers = [0, 2000, 9000, 10**12]
+    versions = [Version("rare", number, 1, b"hash") for number in numbers]
+    versions += [Version("other", number, 1, b"hash") for number in range(20_000)]
+    with SqliteStore(tmp_path / "store") as store:
+        store.write_batch(
+            {
+                b"host/version/" + v.version.to_bytes(8) + v.cluster_id.encode(): msgpack.encode(v)
+                for v in versions
+            }
+        )
+        pages = asyncio.run(collect_pages(store))
+    assert [saved.version for page in pages for saved in page] == numbers[-limit:]
+    assert len(pages) >= 6
 
 
 def test_torn_history_line_does_not_damage_the_next_entry(tmp_path):

@@ -60,13 +60,25 @@ class CrashingModel(TrendModel):
         os._exit(3)
 
 
+def wait_for_removal():
+    path = Path(os.environ[FAILURE_PATH_VARIABLE])
+    if path.exists():
+        path.write_text("started")
+    while path.exists():
+        time.sleep(0.05)
+
+
 class SlowModel(TrendModel):
     """An update lasts while the failure file exists, and writes to that file when it starts."""
 
     def compute_updates(self, parameters, window, round_number):
-        path = Path(os.environ[FAILURE_PATH_VARIABLE])
-        if path.exists():
-            path.write_text("started")
-        while path.exists():
-            time.sleep(0.05)
+        wait_for_removal()
         return super().compute_updates(parameters, window, round_number)
+
+
+class SlowSolveModel(TrendModel):
+    """Like SlowModel, in `apply_update`."""
+
+    def apply_update(self, parameters, mean_update, device_count):
+        wait_for_removal()
+        return super().apply_update(parameters, mean_update, device_count)

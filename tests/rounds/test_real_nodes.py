@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import safetensors.numpy
 
-from meshfl.client.node import NodeClient
+from meshfl.client.node import NodeClient, NodeError
 from meshfl.errors import InputError
 from tests.rounds.faulty_models import FAILURE_PATH_VARIABLE
 from tests.support.commands import run_command
@@ -83,6 +83,18 @@ def test_a_model_that_ends_its_process_is_refused_and_stops_no_node(create_custo
             run_command("fleet", "set", setting, "--state", fleet.state, "--wait", 120)
         fleet.wait_for_new_version(0, 1)
         fleet.check_histories()
+
+
+@pytest.mark.xfail(strict=True, raises=NodeError, reason="docs/reference/known-issues.md")
+def test_a_node_responds_during_a_long_solve(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
+    monkeypatch.setenv(FAILURE_PATH_VARIABLE, str(path := tmp_path / "failure"))
+    options = "--model", "tests.rounds.faulty_models:SlowSolveModel"
+    with closing(ProcessFleet(tmp_path, 5, 1, init_options=options)) as fleet:
+        fleet.start_all()
+        path.touch()
+        wait_until(path.read_text)
+        NodeClient(fleet.get_entry(0).api_url, timeout_seconds=3).send_request("GET", "/healthz")
 
 
 def test_a_node_responds_during_a_long_update(tmp_path, monkeypatch):

@@ -27,6 +27,8 @@ from meshfl.protocol.store import Store
 
 # Each page takes a few milliseconds at most.
 VERSION_PAGE_SIZE = 100
+# A page of one cluster skips the others' rows of at most this many numbers: 60 ms for 8 clusters.
+MAX_SCANNED_NUMBER_COUNT = 2000
 # Bounds the mesh traffic that the clients of one node can cause.
 MAX_MESH_QUERY_COUNT = 4
 
@@ -183,18 +185,22 @@ async def _scan_versions(
     descending: bool,
 ) -> AsyncIterator[list[StoredVersion]]:
     cluster_id = query.cluster_id
-    while page := read_version_page(
-        store,
-        start_name,
-        stop_name,
-        VERSION_PAGE_SIZE,
-        cluster_id=cluster_id,
-        descending=descending,
-    ):
+    while first := read_version_page(store, start_name, stop_name, 1, descending=descending):
+        number = first[0].version.version
         if descending:
-            stop_name = _build_name(page[-1])
+            lowest_number = max(number - MAX_SCANNED_NUMBER_COUNT, 0)
+            names = max(start_name, build_version_name(lowest_number, "")), stop_name
         else:
-            start_name = _build_name(page[-1]) + b"\0"
+            stop_number = number + MAX_SCANNED_NUMBER_COUNT
+            names = start_name, min(stop_name, build_version_name(stop_number, ""))
+        page = read_version_page(
+            store, *names, VERSION_PAGE_SIZE, cluster_id=cluster_id, descending=descending
+        )
+        is_full = len(page) == VERSION_PAGE_SIZE
+        if descending:
+            stop_name = _build_name(page[-1]) if is_full else names[0]
+        else:
+            start_name = _build_name(page[-1]) + b"\0" if is_full else names[1]
         yield [
             stored
             for stored in page
