@@ -1,7 +1,7 @@
 """Restoration, validation and error reports on node processes, observed over HTTP."""
 
 import shutil
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -85,26 +85,32 @@ def test_a_model_that_ends_its_process_is_refused_and_stops_no_node(create_custo
         fleet.check_histories()
 
 
-@pytest.mark.xfail(strict=True, raises=NodeError, reason="docs/reference/known-issues.md")
-def test_a_node_responds_during_a_long_solve(tmp_path, monkeypatch):
+@pytest.fixture
+def hang_model(tmp_path, monkeypatch):
+    """Return a context manager for a node whose model waits in a call, and the failure file."""
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
     monkeypatch.setenv(FAILURE_PATH_VARIABLE, str(path := tmp_path / "failure"))
-    options = "--model", "tests.rounds.faulty_models:SlowSolveModel"
-    with closing(ProcessFleet(tmp_path, 5, 1, init_options=options)) as fleet:
-        fleet.start_all()
-        path.touch()
-        wait_until(path.read_text)
+
+    @contextmanager
+    def start_fleet(class_name):
+        options = "--model", f"tests.rounds.faulty_models:{class_name}"
+        with closing(ProcessFleet(tmp_path, 5, 1, init_options=options)) as fleet:
+            fleet.start_all()
+            path.touch()
+            wait_until(path.read_text)
+            yield fleet, path
+
+    return start_fleet
+
+
+@pytest.mark.xfail(strict=True, raises=NodeError, reason="docs/reference/known-issues.md")
+def test_a_node_responds_during_a_long_solve(hang_model):
+    with hang_model("SlowSolveModel") as (fleet, _):
         NodeClient(fleet.get_entry(0).api_url, timeout_seconds=3).send_request("GET", "/healthz")
 
 
-def test_a_node_responds_during_a_long_update(tmp_path, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
-    monkeypatch.setenv(FAILURE_PATH_VARIABLE, str(path := tmp_path / "failure"))
-    options = "--model", "tests.rounds.faulty_models:SlowModel"
-    with closing(ProcessFleet(tmp_path, 5, 1, init_options=options)) as fleet:
-        fleet.start_all()
-        path.touch()
-        wait_until(path.read_text)
+def test_a_node_responds_during_a_long_update(hang_model):
+    with hang_model("SlowModel") as (fleet, path):
         NodeClient(fleet.get_entry(0).api_url, timeout_seconds=3).send_request("GET", "/healthz")
         assert len(fleet.get_client(0).list_forecasts()) == 5
         path.unlink()
