@@ -154,12 +154,25 @@ class DeviceSupervisor:
         self.dispatcher.discard_durable_states(states)
         has_cluster_trees = self._platform.settings.has_cluster_trees
         create_paths: PathsFactory = ClusterTrees if has_cluster_trees else SharedTreePaths
+        # One simulated host stands for many nodes with field links.
+        is_nonce_shared = len(indexes) > 1 and not self._queues.has_field_links
+        shared_nonce = None
         for index, routes in self._router.start_devices(indexes).items():
             port = DevicePort(index, routes, self._queues, self.get_sent_bytes(index))
             boot_nonce = self._draw_nonce()
+            if is_nonce_shared and shared_nonce is None:
+                # A device's own nonces follow its `boot_nonce`.
+                shared_nonce = boot_nonce
             spec, state = self._router.specs[index], states[index]
             device = Device(
-                spec, self._platform, port, state, boot_nonce, create_paths, self._weather
+                spec,
+                self._platform,
+                port,
+                state,
+                boot_nonce,
+                create_paths,
+                self._weather,
+                shared_nonce,
             )
             self.ports[index], self.devices[index] = port, device
             self.failures.clear_failure(index)
