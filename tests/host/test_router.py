@@ -1,3 +1,5 @@
+from unittest.mock import patch
+
 import pytest
 
 from meshfl.errors import ProtocolError
@@ -91,3 +93,17 @@ def test_link_events_for_a_previous_boot_are_discarded():
     router.stop_device(2)
     router.discard_queued({2})
     assert list(router.inbox) == [(2, 1, LinkDown())]
+
+
+def test_many_restarts_scan_the_inbox_once():
+    router = create_router(StreamRouter)
+    receive_envelopes(router, (3, 2, LinkUp()))
+    for index in range(3):
+        router.stop_device(index)
+    messages = router.messages
+    with patch.object(messages, "discard_messages", wraps=messages.discard_messages) as scan:
+        for index in range(3):
+            router.discard_queued([index])
+            router.start_devices([index])
+    assert scan.call_count == 1
+    assert list(router.inbox) == [(1, 0, LinkUp()), (2, 1, LinkUp())]

@@ -7,6 +7,7 @@ has made lossy since they came up.
 
 from collections.abc import Container, Iterable
 from itertools import filterfalse
+from typing import Any
 
 from meshfl.device.message_checks import check_message
 from meshfl.host.packet_exchange import FieldLinkOptions
@@ -37,6 +38,11 @@ class StreamRouter(Router):
     # A request arrives on many links. As one object, it is encoded once and compared by identity.
     _last_request: Collect | Propose | None = None
 
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        # The devices that have stopped since the last scan. No message is queued for a stopped one.
+        self._stopped_indexes: set[int] = set()
+
     def start_devices(self, indexes: Iterable[int]) -> dict[int, Routes]:
         inbox, specs = self.inbox, self.specs
         started = {index: dict.fromkeys(specs[index].neighbors, inbox) for index in indexes}
@@ -56,6 +62,13 @@ class StreamRouter(Router):
         for neighbor in self.specs[index].neighbors:
             self._drop_link(neighbor, index)
             self._send_to_peer((index, neighbor, LinkDown()))
+        self._stopped_indexes.add(index)
+
+    def discard_queued(self, targets: Iterable[int]) -> None:
+        """One scan serves all stopped devices. A scan for each makes many restarts quadratic."""
+        if not self._stopped_indexes.isdisjoint(targets):
+            super().discard_queued(self._stopped_indexes)
+            self._stopped_indexes.clear()
 
     def add_link(self, local: int, neighbor: int) -> None:
         super().add_link(local, neighbor)
