@@ -25,6 +25,9 @@ from meshfl.protocol import history
 from meshfl.protocol.workload import Platform, format_traceback
 from meshfl.weather.node_stores import WeatherStores
 
+# A node connects only after it has started all devices. That takes 40 to 65 us each on a server.
+MAX_START_SECONDS_PER_DEVICE = 100e-6
+
 _logger = logging.getLogger(__name__)
 
 
@@ -68,6 +71,7 @@ class DeviceSupervisor:
         self._is_shutting_down = False
 
     def start_all_devices(self, now: float) -> None:
+        self._queues.startup_end_time = now + MAX_START_SECONDS_PER_DEVICE * len(self._router.specs)
         self.device_history.record_provision(self._router.specs.values())
         self._start_devices(list(self._router.specs))
         self.early_rounds.add_devices(self.devices, now)

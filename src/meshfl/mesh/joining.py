@@ -79,12 +79,15 @@ class Joining:
     def _wait_for_tree(self) -> None:
         neighbors = self._tree.neighbors
         if set(neighbors.list_uplinks()).isdisjoint(neighbors.spec.neighbors):
-            delay_seconds = 0.0
-        elif self._has_epoch:
+            self._port.call_later(0.0, self._create_tree_if_detached)
+            return
+        if self._has_epoch:
             delay_seconds = UPLINK_REPAIR_COUNT * self._waves.get_repair_seconds()
         else:
             delay_seconds = UPLINK_TIMEOUT_SECONDS
             self._port.call_later(POLL_INTERVAL_SECONDS, self._poll_neighbors)
+        # A large node would otherwise build a tree of its own before any link could be up.
+        delay_seconds = max(delay_seconds, self._port.get_startup_seconds())
         self._port.call_later(delay_seconds, self._create_tree_if_detached)
 
     def _poll_neighbors(self) -> None:

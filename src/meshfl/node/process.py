@@ -103,6 +103,15 @@ def _has_second_round(node: Node) -> bool:
     return any(entry.head.round > 1 for entry in node.host.newest_epoch.record.clusters)
 
 
+def _list_head_versions(node: Node) -> list[int]:
+    return [entry.head.version for entry in node.host.newest_epoch.record.clusters]
+
+
+def _has_started(node: Node, stored_versions: list[int]) -> bool:
+    """Return whether the cold start is over, and after a restart the wait for a new version."""
+    return _has_second_round(node) and _list_head_versions(node) != stored_versions
+
+
 def _get_heap_phase(node: Node) -> tuple[bool, int]:
     """The bootstrap and a large enrollment grow the heap without garbage."""
     is_enrolling = node.change_queue.has_pending_steps
@@ -155,7 +164,7 @@ async def _serve(
             asyncio.create_task(node.driver.run(node.transport.send_frame)),
             asyncio.create_task(node.transport.run(mesh_socket)),
         ]
-        has_started = partial(_has_second_round, node)
+        has_started = partial(_has_started, node, _list_head_versions(node))
         tasks = [
             asyncio.create_task(serve_api(node, api_socket)),
             asyncio.create_task(node.run_maintenance()),
