@@ -192,3 +192,7 @@ Written before the runs. 32 cores cannot lose power, and their paths cross about
 1. Do the promises hold on 1,000 machines with 400,000 devices, under churn, freezes, cuts, power loss and blank disks during the first count? They never have at that size, and 500 is the most that passed.
 2. Why does the next version after a blackout take 160 s with 4,000,000 devices? One machine lacks the memory and the cores for that fleet, so 40 machines trace it.
 3. What do this release's changes gain on those 40 machines, where each node has its own core?
+
+The first run broke P4, which left a fourth question: does the fix hold at that size? No smaller fleet has paths on which most replies are lost.
+
+## 500 machines with power loss and blank disks

@@ -144,6 +144,8 @@ def print_gaps(archive_paths, logs):
     # With regions, the table is that of the one whose devices served last.
     trace_groups = ([history.trace for history in group.values()] for group in groups.values())
     traces = max(trace_groups, key=phases.get_serve_time)
+    serve_seconds = phases.get_serve_time(traces) - min(trace.start_time for trace in traces)
+    print(json.dumps({"first_serve_seconds": round(serve_seconds, 2)}))
     print(phases.format_table(traces, first_log["churn_end_time"]), flush=True)
     has_recovered = True
     for result in (result for group in groups.values() for result in audit_region(group, logs)):

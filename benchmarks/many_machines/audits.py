@@ -25,9 +25,9 @@ def count_commits(entries):
 
 
 def audit_member_counts(milestones, commit_counts, device_count):
-    """No count is below its cluster's commits, and the counts add up to the roster.
+    """No count with its joiners is below the commits, and the counts add up to the roster.
 
-    A joiner may count twice. By the last record, the roster has every device.
+    A joiner may count twice. A device that missed the first count has no cluster until it joins.
     """
     committed_hashes = {epoch_hash for epoch_hash, _ in commit_counts}
     proposals = {e.event.epoch_hash: e.event for e in milestones if isinstance(e.event, Propose)}
@@ -36,19 +36,17 @@ def audit_member_counts(milestones, commit_counts, device_count):
     errors = []
     for record in records:
         errors += (
-            f"epoch {record.epoch} counts {head.member_count} of {count} in {head.cluster_id}"
+            f"epoch {record.epoch} counts {head.max_member_count} of {count} in {head.cluster_id}"
             for head in record.heads
             if (count := commit_counts[record.epoch_hash, head.cluster_id] - head.learner_count)
-            > head.member_count
+            > head.max_member_count
         )
         total = sum(head.member_count for head in record.heads)
         roster_size = len(expand_ranges(record.roster))
         joiner_count = sum(len(expand_ranges(head.joiners)) for head in record.heads)
         if total > roster_size + joiner_count:
             errors.append(f"epoch {record.epoch} counts {total} in a roster of {roster_size}")
-    if total < device_count:
-        errors.append(f"the last epoch counts {total} of {device_count} devices")
-    counts = {"checked_epoch_count": len(records), "last_member_count": total}
+    counts = {"checked_epoch_count": len(records), "uncounted_device_count": device_count - total}
     return counts | describe_errors(errors)
 
 

@@ -133,6 +133,9 @@ class Timeline:
             "round_count": min(map(len, gaps)),
             "skipped_version_count": skipped_count,
             "root_change_count": self.count_root_changes(0, end_time),
+            "mean_seconds": round(
+                max(np.mean(row[:-1] if row[1:].size else row) for row in gaps), 2
+            ),
             **{
                 f"p{percent}_seconds": round(max(get_percentile(row, percent) for row in gaps), 2)
                 for percent in (50, 99, 100)
