@@ -75,3 +75,23 @@ def test_a_path_that_arrives_after_the_search_is_taken_while_the_parent_stalls(h
         repair.end_search()
     repair.handle_reply(candidate, PathReply(tree_id=1, level_limit=5.0, level=4.0))
     on_finished.assert_called_with(None if has_parent_resumed else candidate)
+
+
+def test_a_device_that_enters_a_tree_during_its_verification_answers_the_inviting_child():
+    """The former child's waves await that beacon."""
+
+    def build_beacon(tree_id, term):
+        return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 0, 1, 0, 0, (), is_pending=False)
+
+    port, parent, former_child = Mock(has_field_links=True, index=0), 1, 2
+    port.compute_link_cost.return_value, port.get_time.return_value = None, 0.0
+    spec = DeviceSpec(0, "relay", (parent, former_child), 5, uplinks=(parent,))
+    listener = Mock(get_head=lambda: Mock(number=0, roster=range(3)))
+    tree = FieldTree(port, Waves(port, hop_seconds=0.065), listener, spec, boot_nonce=1000)
+    tree.start(spec.neighbors)
+    tree.handle_beacon(parent, build_beacon(tree_id=1, term=0))
+    tree.handle_beacon(former_child, build_beacon(tree_id=2, term=1))
+    port.send.assert_called_with(former_child, PathRequest(tree_id=2, level_limit=0.0))
+    tree.handle_beacon(parent, build_beacon(tree_id=2, term=1))
+    targets, beacon = port.multicast.call_args.args
+    assert (list(targets), beacon.tree_id) == ([former_child], 2)

@@ -22,12 +22,14 @@ import math
 class Election:
     """The state of both guards in one tree. A device creates it on first use."""
 
-    __slots__ = ("_hold_deadline", "_lost_term", "_verifications")
+    __slots__ = ("_hold_deadline", "_lost_term", "_verifications", "asked_neighbors")
 
     def __init__(self) -> None:
         # Each neighbor and tree whose root has answered. Several requests can be in flight at once.
         self._verifications: set[tuple[int, int]] = set()
         self._lost_term, self._hold_deadline = 0, math.inf
+        # Those whose beacon got a request for a verification. Their waves may await an answer.
+        self.asked_neighbors: set[int] = set()
 
     def add_verification(self, neighbor: int, tree_id: int) -> None:
         self._verifications.add((neighbor, tree_id))
