@@ -34,8 +34,8 @@ EDITS = {
         "\nfrom meshfl.protocol.workload": (
             "\nfrom meshfl.protocol.messages import NextMessage\nfrom meshfl.protocol.workload"
         ),
-        "        self.task = task\n": (
-            "        self.task = task\n"
+        "        models.pushed_mask = 0\n": (
+            "        models.pushed_mask = 0\n"
             f"        if request.header.protocol_level >= {NEXT_LEVEL}:\n"
             "            self.port.send(source, NextMessage())\n"
         ),
