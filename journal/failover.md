@@ -220,8 +220,8 @@ The simulator also lacks the longer rounds of the residual layer and the suspens
 
 ## The far fragments join late
 
-**Problem.** With 12,500 devices per node, the standby's first collect wave takes 2.1 to 3.1 s instead of 1.5 s, although the nodes compute no more than usual. In a simulation, the
-fragment opposite the standby joins 0.7 to 2 s after the kill. Only the standby's own fragment searches its border, so the others wait for a restarted device to touch both trees, or for their timeout.
+**Problem.** With 12,500 devices per node, the standby's first collect wave takes up to 3.3 s instead of 1.5 s, although the nodes compute no more than usual. In three simulated kills, the
+last fragment joined after 1.1 to 2.1 s. Only the standby's own fragment searches its border, so the others wait for a restarted device to touch both trees, or for their timeout.
 
 Simulated with `python -m experiments.scaled_nodes kill --rounds 2 --nodes 32 --scale 30 --seeds 11 12 13 14 15 16 17`, in seconds between two versions of all clusters:
 

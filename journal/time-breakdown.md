@@ -7,7 +7,7 @@ All figures are measured, with 400,000 devices, 5% churn an hour and default set
 Their traffic is tunneled, their processors differ by up to a factor of 2, and their clocks by tens of milliseconds.
 
 ```sh
-python benchmarks/time_to_model.py --devices 400000 --nodes 32 --seed 701 --rounds 7 --fault kill --fault-target proposer --trace
+python benchmarks/time_to_model.py --devices 400000 --nodes 32 --seed 853 --rounds 8 --sample 100 --fault kill --fault-target proposer --trace
 python -m benchmarks.many_machines.analyze runs/churn results    # after the commands in many-machines.md
 ```
 
@@ -19,19 +19,22 @@ The shares cover the time until 90% had finished. The rows of a regular round ar
 
 | Phase | Seconds | Limit | 50% / 90% / all finished, s | Compute / send / disk, % | Waiting for core / request / replies, % | Why the last were last |
 |---|---|---|---|---|---|---|
-| **32 cores, commit cfe2781f: time to model** | **11.4** | **4.7** | | | | |
-| Start | 0.85 | | 0.76 / 0.83 / 0.85 | 0 / 96 / 0 | 2 / 0 / 3 | No tail |
-| Signatures and survey | 6.58 | | 5.81 / 6.09 / 6.58 | 82 / 9 / 0 | 1 / 0 / 8 | They wait for the nodes below them. The busiest node has 1.08 times the mean work |
-| Propose the partition | 0.66 | | 0.59 / 0.63 / 0.66 | 73 / 5 / 0 | 5 / 3 / 13 | No tail |
-| Collect | 1.96 | | 1.71 / 1.81 / 1.96 | 75 / 6 / 0 | 4 / 1 / 13 | They wait for the nodes below them |
-| Validation; propose | 0.09; 0.50 | | 0.47 / 0.49 / 0.50 | 76 / 10 / 0 | 8 / 5 / 1 | No tail |
-| Commit and serve | 1.64 | | 0.62 / 0.79 / 1.64 | 67 / 16 / 1 | 5 / 11 / 0 | The next collect wave competes with the commit |
-| **32 cores: regular round** | **3.3** | **2.1** | | | | |
-| Collect | 2.14 | | 1.85 / 2.07 / 2.14 | 62 / 11 / 3 | 5 / 4 / 13 | The busiest node has 1.15 times the mean work |
-| Validation | 0.22 | | 0.02 / 0.19 / 0.22 | 14 / 11 / 10 | 4 / 0 / 59 | More work: a few nodes score all candidates |
-| Propose | 0.62 | | 0.60 / 0.62 / 0.62 | 75 / 12 / 1 | 6 / 4 / 2 | No tail |
-| **32 cores: the proposer's node is killed (worst of 3)** | **13.1** | **2.5** | | | | |
-| A census by an elected root | 8.65 | | 8.26 / 8.51 / 8.65 | 77 / 7 / 0 | 1 / 1 / 13 | A fault: every node computes 7 s, as trees form and dissolve |
+| **32 cores, commit 0bb837b4: time to model (median of 3)** | **13.3** | **4.7** | | | | |
+| Start | 1.86 | | 1.50 / 1.61 / 1.86 | 0 / 97 / 0 | 1 / 0 / 2 | No tail |
+| Signatures and survey | 6.82 | | 5.84 / 6.15 / 6.82 | 86 / 6 / 0 | 1 / 0 / 7 | They wait for the nodes below them. The busiest node has 1.06 times the mean work |
+| Choice | 0.93 | | 0.80 / 0.88 / 0.93 | 83 / 1 / 0 | 1 / 0 / 15 | No tail |
+| Propose the partition | 0.58 | | 0.57 / 0.58 / 0.58 | 77 / 6 / 0 | 7 / 5 / 4 | No tail |
+| Commit and collect | 1.62 | | 1.25 / 1.58 / 1.62 | 68 / 6 / 0 | 3 / 2 / 23 | They wait for the nodes below them |
+| Validation; propose | 0.13; 0.52 | | 0.50 / 0.52 / 0.52 | 75 / 10 / 0 | 9 / 5 / 1 | No tail |
+| Commit and serve | 0.96 | | 0.60 / 0.79 / 0.96 | 72 / 16 / 1 | 4 / 6 / 2 | The next collect wave competes with the commit |
+| **32 cores: regular round (the same run)** | **3.1** | **2.1** | | | | |
+| Commit and collect | 1.94 | | 1.69 / 1.86 / 1.94 | 63 / 12 / 3 | 5 / 3 / 14 | The busiest node has 1.16 times the mean work |
+| Validation | 0.23 | | 0.00 / 0.19 / 0.23 | 17 / 11 / 10 | 4 / 0 / 55 | More work: three nodes score all candidates |
+| Propose | 0.68 | | 0.66 / 0.67 / 0.68 | 74 / 12 / 1 | 6 / 6 / 1 | No tail |
+| **32 cores: the proposer's node is killed (median of 3)** | **7.1** | **4.5** | | | | |
+| Commit, the lost collect wave, and the standby's | 5.46 | | 5.24 / 5.41 / 5.46 | 49 / 10 / 5 | 4 / 14 / 18 | A fault: each node computes 3.2 s instead of 1.5 s, and the far fragments join late |
+| Validation | 0.72 | | 0.41 / 0.71 / 0.72 | 17 / 8 / 9 | 4 / 0 / 62 | More work: one node computes 0.6 s |
+| Propose | 0.73 | | 0.71 / 0.73 / 0.73 | 65 / 9 / 2 | 5 / 17 / 2 | No tail |
 | **500 machines, commit 300de381: time to model** | **3.9** | **0.4** | | | | |
 | Start | 1.71 | | 0.60 / 0.81 / 1.71 | 13 / 75 / 0 | 4 / 9 / 1 | Slower machines: equal work takes them 1.4 times the CPU time |
 | Survey, after an attempt of 0.26 s | 0.62 | | 0.16 / 0.30 / 0.62 | 23 / 6 / 2 | 7 / 12 / 51 | They wait for the nodes below them |
@@ -47,14 +50,53 @@ The shares cover the time until 90% had finished. The rows of a regular round ar
 | Collect | 0.95 | | 0.67 / 0.81 / 0.95 | 12 / 7 / 1 | 4 / 6 / 69 | Slower machines: the same few take 3 times the mean CPU time, and wait up to 0.5 s for their core |
 | Validation; propose | 0.31; 0.20 | | 0.17 / 0.20 / 0.20 | 18 / 8 / 1 | 7 / 35 / 30 | As before |
 
-A forecast request during the runs on 32 cores took 19 ms at p50, and 51 to 69 ms at p99. On 500 machines, the slowest of 48,468 took 0.21 s.
+On 32 cores, a forecast request took 20 to 22 ms at p50, and 51 to 73 ms at p99; 4 to 7 of about 1,100 failed in each run with a kill. On 500 machines, the slowest of 48,468 took 0.21 s.
 
 **The limits** are computed.
 
 - Time to model on 32 cores: each core generates readings and signatures for 12,500 devices, and runs two epochs, which takes 4.7 s at the least.
 - A round on 32 cores: the nodes' mean CPU time, as if nobody waited. That is the limit of this implementation; [compiled arrays](device-cpu.md#arrays-with-a-compiled-kernel) ran one wave 27 times as fast.
-  A failover adds one beacon per device, at about 30 µs.
+  A failover adds the 2 s of the round before the kill, and one beacon per device, at about 30 µs.
 - 500 machines: that CPU time divided among them, 0.30 s and 0.22 s, plus 9 or 5 traversals of 13 machine hops at 1 ms. The time to model starts when the first node is up.
+
+## Since release 0.5.0, on 32 cores
+
+Cells have the median and the range of three runs, which alternated with those of the other commit. All passed P1 to P4 and the accuracy gate.
+
+**What the bug fixes cost**, with `--seed 701 --rounds 4 --sample 20`, and without a fault or a trace:
+
+| Figure | 0.5.0 | 86f8b202 |
+|---|---|---|
+| Time to model | 12.5 s (11.9 to 13.4) | 13.7 s (13.5 to 14.1) |
+| Round, p50 | 3.2 s (3.2 to 3.3) | 3.1 s (3.1 to 3.1) |
+| Bytes per device and round | 4.8 kB (4.8 to 4.8) | 4.3 kB (4.2 to 4.4) |
+| Memory per device | 17.9 kB | 18.0 kB |
+
+The [choice wave](first-choice-wave.md) takes 1.4 to 1.5 s, and explains the whole difference. My first comparison was invalid: traced nodes of 0.5.0 need `OPENBLAS_NUM_THREADS=1`,
+and without it their survey took over 26 s.
+
+**What the later changes gain**, with the command at the top:
+
+| Figure | Target | 86f8b202 | 0bb837b4 |
+|---|---|---|---|
+| Time to model | 9 s | 14.3 s (13.5 to 15.9) | 13.3 s (12.4 to 14.8) |
+| Round, p50 | 2.4 s | 3.3 s (3.1 to 3.5) | 3.1 s (3.0 to 3.4) |
+| The round in which the proposer's node is killed | 5 s | 8.2 s (8.0 to 10.4) | 7.1 s (6.3 to 7.7) |
+| Its validation | | 2.5 s (2.2 to 2.7) | 0.7 s (0.6 to 1.1) |
+| Forecast, p99 | 50 ms | 291 ms (164 to 623) | 69 ms (51 to 73) |
+| Bytes per device and round | | 3.3 kB (3.3 to 3.5) | 3.2 kB (3.1 to 3.6) |
+
+All four targets are missed. The ranges of the first two rows overlap, and the first pair of runs shared its host, which gave both upper ends of time to model.
+
+| Change | Its own gain |
+|---|---|
+| [Repairs and fetches overtake a wave](cold-start-cpu.md#each-change-by-itself) | From the decision until 99% serve: 1.3 to 0.75 s |
+| A device computes its choice once | The choice wave's CPU time per node: 1.11 to 0.81 s |
+| Fewer passes over a signature's readings | 0.98 of the signatures' time |
+| [Three nodes share a validation's sample, and a repetition keeps its losses](validation.md#validation-on-large-nodes) | The validations of 9 rounds: 6.0 to 3.5 s. None is shown in the median round |
+| [Updates and scores pause between their stages](forecast-latency.md) | Forecast p99: 100 to 133 ms, then 50 to 69 ms |
+| [Initial timeouts grow with the node](bugs/large-node-surveys-twice.md) | None at this size. With 100,000 devices per node, one survey of 41 s instead of two of 57 s in all |
+| [Two other ways to join the fragments](failover.md#the-far-fragments-join-late) after a kill | None in the simulator; not kept |
 
 ## What the table led to
 
@@ -71,9 +113,12 @@ The second run had other machines, some of them much slower: 14 links timed out 
 
 ## What stands in the way of twice the limit
 
-- **32 cores, 2.4 times the limit.** The nodes compute or send for about 85% of the time, and the tails are short. Only less work per device helps. The signatures take 3.3 s of the survey, and the
-  protocol's objects nearly all of the rest. Compiled arrays would replace most of 12,000 lines.
+- **Time to model on 32 cores, 2.8 times the limit.** The mean node computes for 11.3 of the 13.3 s, and the tails are short. Only less work per device helps, and [every part is flat](cold-start-cpu.md#what-stands-in-the-way).
+  Compiled arrays would replace most of 12,000 lines.
+- **A round on 32 cores, 1.5 times the limit.** The busiest node of each wave computes for 2.45 s in all, which alone exceeds the target of 2.4 s. Repair holds are not the cause: in a simulation of 16 nodes,
+  all were idle for under 0.2 s at the end of a collect wave.
+- **The round of a kill, 1.6 times the limit.** The mean node computes for 3.5 to 4.5 s of it, since the kill discards a nearly complete collect wave. Most of the rest is probably the wait for the far fragments. Meeting 5 s needs a shorter regular round.
 - **500 machines, 10 and 5 times the limit.** The machines wait for 70% of a round. Each collect wave waits for its slowest machine, and the start waits 0.9 s beyond the 90%. Closing a collect wave
   without the last machines would remove that tail, but their devices would miss the round, and their restarted ones would stay unconfirmed. That was not built.
-- **Validation** runs on the few machines next to the root, while all others wait. It takes a fifth of a round on 500 machines, and up to 4.2 s when its first samples fail.
-  On 32 cores, it makes the fourth round of some fleets as slow as a failover: with seed 829, one validation wave took up to 3 s, also at cfe2781f.
+- **Validation** runs on three machines next to the root, while all others wait. On 32 cores it takes 0.2 s, and up to 1.1 s if clusters have new adapters. The rows of 500 machines precede its
+  division, and there it took up to 4.2 s when its first samples failed.
