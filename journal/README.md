@@ -102,6 +102,8 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Rounds on radio: the busiest device and the critical path](radio-rounds.md)
 - [Large fleets on radio: a regression, and what remains](large-radio-fleets.md)
 - [The busiest device](busiest-device.md)
+- [Bytes in a cut: stale lists and repeated rounds](cut-bytes.md)
+- [Slow starts and failovers on poor links](poor-link-tails.md)
 - [Where the time goes on the simulated radio](radio-time-breakdown.md)
 - [A transport for one-device nodes on radio](field-transport.md)
 - [Stalls that no failure detector saw](silent-stalls.md)

@@ -103,3 +103,5 @@ So only the first kind depends on the tree. Three changes were built, each by it
 
 The bytes of a cut vary widely: at 12,500 devices, its second interval cost 8, 27 and 52 kB per device in the three runs. The last two ran more rounds in it, and sent 8 and 29 kB of handshakes and retries.
 The target stays missed for new devices, in cuts, and for the maximum over 400,000 devices. The next design should limit how often a search dials a neighbor whose handshakes fail.
+
+**Since.** That diagnosis was mostly wrong: the busiest devices of a cut were stopped ones. See [the bytes in a cut](cut-bytes.md).

@@ -18,3 +18,28 @@ The rise over all cases is 0.8 kB, with a standard error of 0.35.
 only the bytes per round and the mean over all three meshes bound `streets`.
 
 **Remains.** The bucket of early rounds pays for time and not for bytes, so a small fleet runs about 2 rounds per interval after its faults.
+
+## A second independent review
+
+It compared the test with its form at 26106f47. **It is stricter for two meshes, and weaker for `streets`.**
+
+| Case | At 26106f47 | Since | Verdict |
+|---|---|---|---|
+| `regional` | An expected failure | The mean of 8 seeds | Stricter |
+| `feeders` | One seed | That seed, and the mean of 8 | Stricter |
+| `streets` | The mean of one seed, at most 20 kB | A mean with the other two, which lets it reach about 30 kB, and the bytes per round | Weaker |
+
+The expected failure does not replace the lost bound. It asserts the *largest* interval, not the mean, so it would not notice if the mean returned to the budget or left it.
+The former bound held by chance, in 11 of 20 seeds, so restoring it would restore no guarantee.
+
+With [fewer searches and repeats](cut-bytes.md), `streets` sends 18.6 kB over seeds 1 to 8, against 20.8 (simulated, with the corrected handshake model). Two seeds exceed 20 kB, against six.
+The standard error is 0.7 kB, so a test of that mean would still fail on some processors. The largest interval is 30 to 49 kB, against 24 to 79.
+
+A bucket that pays for bytes was not built, since the traced intervals do not depend on the bucket:
+
+| Interval | kB | Cause |
+|---|---|---|
+| Seed 3, the storm | 30 | No early round. The root stopped, and its successor needed three collect waves on a reversed tree: 17 kB of sums |
+| Seed 5, the return after the storm | 49, twice | Four rounds in each. One cluster lacked its majority, and returning devices caused repeats, which bypass the bucket on purpose. Each was followed by a search for the stopped devices |
+
+Without those repeats, a cluster would wait up to an interval for its version after its majority is back.
