@@ -24,6 +24,7 @@ Any change alters all later draws, and where a cut falls in a round changes its 
 | | Also stale lists and repeats | 8.8, 7.3, 8.4, 4.8 | 14.6, 16.8, **18.9**, 14.9 | 158 |
 | | Also paced dials (not kept) | 8.7, 7.0, 7.9, 4.8 | 13.9, 12.8, 14.3, 13.6 | 120 |
 | 20,000, 117 | c978318e | 20.0, 5.6, 11.2, 5.0 | 11.3, 12.6, 11.9, 9.5 | 225 |
+| 20,000, 119 | 0bb837b4 | 13.9, 5.2, 10.3, 5.2 | 11.9, 14.3, 10.0, 10.8 | 165 |
 | 12,500, 114 | The dialer's timer alone | 32.1, 23.2, 37.0, 6.1 | 6.6, 6.7, 4.7, 17.0 | 211 |
 | | The model, stale lists and repeats | 24.7, 5.5, 7.4, 6.0 | 8.0, 16.0, 13.9, 8.3 | 198 |
 | 8,000, 118 | c978318e | 22.2, 10.5, 6.7 | 9.7, 10.7, 18.4 | 215 |

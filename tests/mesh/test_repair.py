@@ -10,6 +10,10 @@ from meshfl.protocol.mesh_messages import Beacon, PathReply, PathRequest
 from meshfl.protocol.settings import DeviceSpec
 
 
+def build_beacon(tree_id, term):
+    return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 0, 1, 0, 0, (), is_pending=False)
+
+
 def test_round_trips_of_an_orphan_whose_neighbors_all_refuse():
     port = Mock()
     waves = Waves(port, hop_seconds=0.02)
@@ -44,9 +48,6 @@ def test_a_repeated_path_request_is_forwarded_once_per_repair_time():
 
 
 def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_election():
-    def build_beacon(tree_id, term):
-        return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 0, 1, 0, 0, (), is_pending=False)
-
     port, parent, orphan = Mock(has_field_links=True, index=0), 1, 2
     port.compute_link_cost.return_value, port.get_time.return_value = None, 0.0
     spec = DeviceSpec(0, "leaf", (parent, orphan), 5, uplinks=(parent,))
@@ -79,10 +80,6 @@ def test_a_path_that_arrives_after_the_search_is_taken_while_the_parent_stalls(h
 
 def test_a_device_that_enters_a_tree_during_its_verification_answers_the_inviting_child():
     """The former child's waves await that beacon."""
-
-    def build_beacon(tree_id, term):
-        return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 0, 1, 0, 0, (), is_pending=False)
-
     port, parent, former_child = Mock(has_field_links=True, index=0), 1, 2
     port.compute_link_cost.return_value, port.get_time.return_value = None, 0.0
     spec = DeviceSpec(0, "relay", (parent, former_child), 5, uplinks=(parent,))
