@@ -19,6 +19,7 @@ HOP_SECONDS = 0.065
 def create_waves(silence_seconds=10.0):
     port = Mock(has_field_links=True)
     port.get_silence_seconds.return_value = silence_seconds
+    port.is_job_running.return_value = False
     waves = Waves(port, HOP_SECONDS)
     waves.position.enter_tree(5, PARENT, 1.0)
     return port, waves
@@ -48,6 +49,18 @@ def test_a_flush_that_arrives_with_its_request_leaves_time_for_the_answer(is_wor
         waves.finish_own_answer()
     port.call_later.call_args.args[1]()
     assert [reply.is_final for _, reply in take_messages(port)] == [True]
+
+
+def test_a_flush_awaits_a_job_that_runs_in_a_thread():
+    port, waves = create_waves()
+    header = Mock(wave_id=WAVE_ID, sequence=1, hop_microseconds=65_000)
+    content = Mock(take_final_answers=lambda: (None,), get_write_wait_seconds=lambda: 0)
+    waves.open_wave(Mock(header=header), content)
+    waves.flush_wave(Flush(WAVE_ID))
+    for is_running in True, True, False:
+        port.is_job_running.return_value = is_running
+        port.call_later.call_args.args[1]()
+        assert waves.is_open == is_running
 
 
 @pytest.mark.parametrize("has_replied", [True, False])

@@ -1,6 +1,7 @@
 """A node pauses the jobs of a built-in model between stages, with the results of one call."""
 
 import asyncio
+import threading
 
 import numpy as np
 import pytest
@@ -69,3 +70,28 @@ def test_an_error_in_a_later_stage_pauses_only_its_device(workload, monkeypatch)
     monkeypatch.setattr(workload, "stage_updates", fail_on_device)
     updates, _ = run_slices(workload, UpdateJob(None, 1, 0, 1))
     assert list(map(type, updates)) == [bytes, JobError]
+
+
+def test_a_hung_thread_is_awaited_until_its_timeout_and_then_reported(monkeypatch, caplog):
+    monkeypatch.setattr(job_runner, "THREAD_TIMEOUT_SECONDS", 0)
+    release = threading.Event()
+    monkeypatch.setattr(
+        job_runner.DetachedWorkload, "compute_updates", lambda *_: [b"%d" % release.wait(60)]
+    )
+    settings = FleetSettings(fleet_id="test", model="tests.rounds.faulty_models:SlowModel")
+    workload = PacedWorkload(settings, create_buffer(generate_loads(2, days=28)))
+
+    async def run_job():
+        finished = asyncio.Event()
+        jobs = JobQueue(workload, job_runner.NodeJobRunner(finished.set))
+        jobs.add_job(0, UpdateJob(None, 1, 0, 1), print)
+        assert jobs.run_batch() == [] and jobs.get_error(0) is None
+        assert jobs.is_job_running(0) and not jobs.is_job_running(1)
+        await asyncio.sleep(0.01)
+        assert "has not returned" in jobs.get_error(0) and not jobs.is_job_running(0)
+        release.set()
+        await finished.wait()
+        assert jobs.run_batch() == [(0, print, b"1")] and jobs.get_error(0) is None
+
+    asyncio.run(run_job())
+    assert caplog.text.count("has not returned") == 1

@@ -23,6 +23,8 @@ def list_overloads(monkeypatch, histories):
     ratings_kw = {str(index): 100.0 for index in range(len(histories))}
     monkeypatch.setattr(RatingsFile, "load_ratings", lambda _: ratings_kw)
     loads = histories * np.random.default_rng(0).normal(1, 0.02, np.shape(histories))
+    # A marker has no noise.
+    loads[:, -1] = np.array(histories)[:, -1]
     forecasting = SimpleNamespace(workload=create_workload(create_buffer(loads), horizon=96))
 
     async def get_body():
@@ -52,7 +54,7 @@ def test_an_overload_under_way_has_its_onset_at_the_first_step(monkeypatch):
 
 @pytest.mark.parametrize(("newest_kw", "direction"), [(165, "import"), (-165, "export")])
 def test_an_overload_beyond_the_bound_is_listed_as_under_way(monkeypatch, newest_kw, direction):
-    usual = np.where(HOURS // 1 == 19, 40.0, 20)
+    usual = np.sign(newest_kw) * np.where(HOURS // 1 == 19, 40.0, 20)
     histories = [np.append(usual[:-1], kw) for kw in (newest_kw, newest_kw / 2, 65535)]
     (row,) = list_overloads(monkeypatch, histories)
     assert (row.device_id, row.direction) == ("0", direction)
@@ -73,3 +75,9 @@ def test_an_export_overload_of_release_0_5_0_has_its_own_peak_and_rank():
     )
     first, second = merge_overloads([fetch_overloads(node, 0.5)], None).overloads
     assert (first.peak_kw, first.peak_upper_kw, second) == (-200, -210, rows[0])
+
+
+@pytest.mark.parametrize("marker_kw", [-999, -300, 999, 999.9])
+def test_a_newest_marker_is_no_overload(monkeypatch, marker_kw):
+    usual = np.where(HOURS // 1 == 19, 40.0, 20)
+    assert not list_overloads(monkeypatch, [np.append(usual[:-1], marker_kw)])

@@ -109,10 +109,18 @@ def test_any_title_of_solar_values_needs_a_flag(
 ):
     loads = 2 * (SOLAR_DAY_KW[shift_hours:] + SOLAR_DAY_KW[:shift_hours])
     text = title + build_days(header, loads, cell_suffix).replace(":00,", f":00{offset},")
+    flag = "--time-zone Asia/Tokyo"
     with pytest.raises(InputError, match=r"Rückfluss.*solar export.*--direction export"):
-        import_loads(tmp_path, text)
-    assert import_loads(tmp_path, text, "--direction export") == [-kw for kw in loads]
-    assert import_loads(tmp_path, text, "--direction import") == loads
+        import_loads(tmp_path, text, flag)
+    assert import_loads(tmp_path, text, f"{flag} --direction export") == [-kw for kw in loads]
+    assert import_loads(tmp_path, text, f"{flag} --direction import") == loads
+
+
+@pytest.mark.parametrize("offset", ["Z", "+01:00", "+09:00"])
+def test_street_lighting_with_offsets_needs_no_flag(tmp_path, offset):
+    loads = 2 * [0 if kw else 5 for kw in SOLAR_DAY_KW]
+    text = "Main Road\n" + build_days("kW", loads).replace(":00,", f":00{offset},")
+    assert [load for *_, load in import_csv(tmp_path, text, "")] == loads
 
 
 @pytest.mark.parametrize(
@@ -121,6 +129,11 @@ def test_any_title_of_solar_values_needs_a_flag(
         ("Werk Nord\n", "kW", [kw + 0.5 for kw in SOLAR_DAY_KW]),
         ("Werk Nord\n", "kW", [-2 if kw == 9 else kw for kw in SOLAR_DAY_KW]),
         ("Street lights\n", "kW", [0 if kw else 5 for kw in SOLAR_DAY_KW]),
+        ("Storage heating\n", "kW", [0] + [5] * 6 + [0] * 17),
+        ("Floodlights\n", "kW", [0] * 16 + [5] * 7 + [0]),
+        ("Load profile\n", "kW", SOLAR_DAY_KW),
+        ("Meter 4711\n", "Demand kW", SOLAR_DAY_KW),
+        ("Werk Nord\n", "load_kw", SOLAR_DAY_KW),
         ("Werk Nord\n", "Consumption (kW)", SOLAR_DAY_KW),
         ("Verbrauch Werk Nord\n", "kW", SOLAR_DAY_KW),
         ("Unit: kW\n", "Value", SOLAR_DAY_KW),

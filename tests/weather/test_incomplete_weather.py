@@ -205,3 +205,10 @@ def test_a_sudden_gale_within_the_first_forecast_is_no_change_of_unit():
 def test_regular_issues_show_a_change_of_unit_in_a_weak_wind(scales, factors):
     row = scales * build_weather()[2]
     assert read_regular_issues(*(factor * row for factor in factors)) == outcomes.UNIT_CHANGE
+
+
+@pytest.mark.parametrize(("usual_speed", "revised_speed"), [(4, 12), (12, 3), (5, 20)])
+def test_a_revised_wind_is_no_change_of_unit(usual_speed, revised_speed):
+    newest_row = np.interp(HOURS, [ORIGIN - 5, ORIGIN + 1], [usual_speed, revised_speed])
+    drivers = read_regular_issues(np.full(len(HOURS), usual_speed), newest_row)
+    assert isinstance(drivers, Drivers) and not drivers.has_unit_change

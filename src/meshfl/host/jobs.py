@@ -40,6 +40,13 @@ class SlicedFuture(Future[Any]):
             self.set_result(stop.value)
 
 
+class ThreadFuture(Future[Any]):
+    """Completes in another thread, while the host handles its events."""
+
+    # Describes the delay once the thread has exceeded its timeout.
+    timeout_error: str | None = None
+
+
 class JobRunner(Protocol):
     def start_job(
         self,
@@ -134,11 +141,21 @@ class JobQueue:
         return self._finish_jobs(job, devices, run_job(self.workload))
 
     def get_error(self, index: int) -> str | None:
-        """Describe a job type whose last run on device `index` raised an exception."""
+        """Describe a hung thread, or a job type whose last run on `index` raised an exception."""
+        future = self._running.future if self._running else None
+        if isinstance(future, ThreadFuture) and future.timeout_error:
+            return future.timeout_error
         for errors in self._errors.values():
             if index in errors:
                 return errors[index]
         return None
+
+    def is_job_running(self, index: int) -> bool:
+        """Return whether a thread within its timeout computes a job of device `index`."""
+        running = self._running
+        if running is None or not isinstance(running.future, ThreadFuture):
+            return False
+        return running.future.timeout_error is None and index in running.devices
 
     def _has_ended(self, running: _RunningBatch) -> bool:
         """A new workload does not wait for the former model, which may hang."""

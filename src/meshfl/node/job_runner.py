@@ -7,6 +7,7 @@ of over MAX_WAIT_SECONDS runs beside the node's forecasts.
 """
 
 import asyncio
+import logging
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -15,7 +16,7 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import Any, TypeVar
 
-from meshfl.host.jobs import SlicedFuture
+from meshfl.host.jobs import SlicedFuture, ThreadFuture
 from meshfl.learning.registry import BUILT_IN_MODELS
 from meshfl.learning.stages import Stages
 from meshfl.node.paced_workload import PacedWorkload
@@ -24,10 +25,14 @@ from meshfl.protocol.workload import MODEL_ERRORS, Workload
 from meshfl.readings.series import SeriesBatch
 
 MAX_WAIT_SECONDS = 0.25
+# A wave waits this long for a batch in the thread. After that, the node's devices report the delay.
+THREAD_TIMEOUT_SECONDS = 60
 # A slice ends with the first stage after this time. The former exceeds a usual batch.
 SLICE_SECONDS, PACED_SLICE_SECONDS = 0.04, 0.004
 
 T = TypeVar("T")
+
+_logger = logging.getLogger(__name__)
 
 
 class DetachedWorkload(PacedWorkload):
@@ -78,11 +83,12 @@ class NodeJobRunner:
         except MODEL_ERRORS:
             # The caller finds the devices whose readings cannot be read.
             return None
-        result: Future[T] = Future()
+        result = ThreadFuture()
         # A thread of an executor would keep a node with a hung model from exiting.
         arguments = self._workload, run_job, result
         threading.Thread(target=self._run_job, args=arguments, name="model", daemon=True).start()
-        wait([result], MAX_WAIT_SECONDS)
+        if wait([result], MAX_WAIT_SECONDS).not_done:
+            self._loop.call_later(THREAD_TIMEOUT_SECONDS, _report_timeout, result)
         return result
 
     def _run_job(
@@ -97,6 +103,12 @@ class NodeJobRunner:
         # The loop is closed if the node has stopped meanwhile.
         with suppress(RuntimeError):
             self._loop.call_soon_threadsafe(self._schedule_slice)
+
+
+def _report_timeout(result: ThreadFuture) -> None:
+    if not result.done():
+        result.timeout_error = f"a call of the model has not returned in {THREAD_TIMEOUT_SECONDS} s"
+        _logger.error("%s; if it hangs, restart the node", result.timeout_error)
 
 
 def _run_slices(

@@ -45,8 +45,20 @@ def interpolate_sparse_rows(windows: Windows) -> Floats:
             limit = _CLIP_FACTOR * np.nanquantile(np.abs(changes), _CLIP_LEVEL)
             noise_kw[row] = _NOISE_FACTOR * np.nanmean(np.minimum(np.abs(changes), limit))
             if abs(changes[-1]) > limit:
-                _flatten_last_gap(past[row], knots[-2:], targets, changes[-1])
+                change_kw = _measure_new_deviation(past[row], knots[-2:], day_steps)
+                _flatten_last_gap(past[row], knots[-2:], targets, change_kw)
     return noise_kw
+
+
+def _measure_new_deviation(loads: Floats, knots: Indexes, day_steps: int) -> float:
+    """Return the part of the second knot's deviation from the usual load that the first lacks.
+
+    A return toward the usual load gives 0, since all earlier days confirm it.
+    """
+    earlier_kw, newest_kw = (
+        loads[knot] - np.nanmedian(loads[knot::-day_steps]) for knot in knots.tolist()
+    )
+    return float(newest_kw - np.median([0, earlier_kw, newest_kw]))
 
 
 def _flatten_last_gap(loads: Floats, knots: Indexes, targets: Indexes, change_kw: float) -> None:

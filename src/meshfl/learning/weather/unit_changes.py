@@ -2,7 +2,8 @@
 
 The device learns any unit that is used throughout, and a forecast has one unit. So the unit has
 changed where the means before and after an hour differ by about a conversion, and so do two issues
-on the hours that both cover. For example, a front is in both issues, and km/h only in one.
+on the hours that both cover, from the first one on. For example, a front is in both issues, and
+km/h only in one.
 
 Within observations, and between issues without common hours, only a jump between consecutive values
 shows the change. A front can have that too, so there the wind's higher mean must also be a gale.
@@ -68,7 +69,12 @@ def _compare_issues(
         issues = [earlier[pair], later[pair]]
         common_hours = np.flatnonzero(is_covered[issues].all(axis=0))
         if len(common_hours) and np.ptp(common_hours) >= _MIN_COMMON_SPAN_HOURS:
-            jumps[pair] = _compare_units(variable, *rows.values[issues][:, common_hours].mean(1))
+            common_values = rows.values[issues][:, common_hours]
+            sign = _compare_units(variable, *common_values.mean(1))
+            # A revision grows with the lead, but a conversion also applies to the first hour.
+            lower, higher = common_values[:: int(sign) or 1, 0]
+            is_converted = higher >= _THRESHOLDS[variable][0] * lower + _MIN_JUMPS[variable]
+            jumps[pair] = sign * is_converted
 
 
 def _compare_units(

@@ -11,7 +11,7 @@ from itertools import pairwise
 
 from meshfl.readings.importing import known_names
 from meshfl.readings.importing.code_columns import MAX_CODE_COUNT
-from meshfl.readings.importing.cues import Topic, has_cue, has_sign_codes
+from meshfl.readings.importing.cues import Topic, has_cue, has_sign_codes, normalize_text
 from meshfl.readings.importing.known_names import (
     find_quantity,
     find_title_unit,
@@ -60,7 +60,9 @@ def find_unknown_title(layout: Layout, sheet_name: str) -> str:
     """Return the free text that may name the direction of the whole table, or else ""."""
     constants = [cells[0] for cells in layout.descriptors.values() if len(cells) == 1]
     texts = [*layout.title_lines, sheet_name, *constants]
-    if any(has_cue(text, Topic.IMPORT) for text in texts):
+    headers = [layout.table.names[index] for index in layout.values.indexes]
+    names_load = re.search(r"(?i)\b(load|demand)\b", normalize_text(" ".join(texts + headers)))
+    if names_load or any(has_cue(text, Topic.IMPORT) for text in texts):
         return ""
     return ", ".join(
         text

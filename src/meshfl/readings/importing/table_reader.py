@@ -29,6 +29,7 @@ from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overf
 from meshfl.readings.importing.series_keys import KeyBuilder
 from meshfl.readings.importing.timestamps import is_date_like
 from meshfl.readings.series import DAY_SECONDS
+from meshfl.readings.time_zones import infer_zone, load_zone
 from meshfl.readings.topology import find_summary_label
 
 # A result of encode_text, and that of an absent column, which broadcasts to any row count.
@@ -101,8 +102,10 @@ class TableReader:
         keys, zone = self._key_builder.list_load_keys(), self._times.unconfirmed_zone
         checker = RemarkChecker(layout, keys, zone, self._options, self._refusals)
         checker.check_remarks(list(self._remarks))
-        if self._hourly_sums.has_idle_nights():
-            checker.check_solar_title(self._unknown_title)
+        if self._unknown_title:
+            fleet_zone = self._options.time_zone or infer_zone(self._readings.offset_samples[-1:])
+            if self._hourly_sums.has_idle_nights(load_zone(fleet_zone)):
+                checker.check_solar_title(self._unknown_title)
         for column in self._code_columns.values():
             column.check_cells(self._refusals)
         self._refusals.raise_problems()
