@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshfl.admin.resolution import _restore_settings, _reverse_rollbacks
-from meshfl.client.schema import RollbackInfo
+from meshfl.admin.resolution import _restore_settings, _reverse_rollbacks, list_kept_directives
+from meshfl.client.schema import FleetInfo, RollbackInfo
 from meshfl.protocol.policy import (
     DEFAULT_POLICY,
     LinkedDirective,
@@ -87,6 +87,36 @@ def test_a_discarded_rollback_is_reversed(
     )
     fleet = SimpleNamespace(clusters=[cluster])
     assert list(_reverse_rollbacks(kept, discarded, fleet)) == expected
+
+
+def list_signed_directives(common, changed_settings, rollback_ranges):
+    """The epoch has applied one directive after `common`, on a branch that no gateway has."""
+    linked = {index: SimpleNamespace(directive=item) for index, item in enumerate(common)}
+    registry = SimpleNamespace(
+        changes=[],
+        build_change_log=lambda: SimpleNamespace(directives=linked),
+        nodes=[SimpleNamespace(config=SimpleNamespace(settings=FleetSettings(fleet_id="f")))],
+    )
+    rollback = RollbackInfo(rollback_ranges[-1][0], "committed") if rollback_ranges else None
+    cluster = SimpleNamespace(
+        cluster_id="c1", frozen=False, rollback=rollback, rollback_ranges=rollback_ranges
+    )
+    fleet = FleetInfo("f", 40, "", 5, [cluster], [], None, len(common) + 1, changed_settings, "ab")
+    return list_kept_directives(SimpleNamespace(registry=registry), fleet, [])
+
+
+def test_a_superseded_horizon_from_before_the_fork_is_not_set_again():
+    common = [SetSettings((("horizon", 12),)), SetSettings((("horizon", 8), ("gossip_steps", 2)))]
+    *earlier, last = list_signed_directives(common, {"horizon": 8, "gossip_steps": 3}, [])
+    assert last == common[1] and not any("horizon" in dict(item.values) for item in earlier)
+
+
+@pytest.mark.parametrize(
+    "ranges", [[(3, 6), (5, 20)], [(3, 6), (5, 7), (3, 20)]], ids=["new-target", "repeated-target"]
+)
+def test_only_the_rollback_after_the_fork_is_reversed(ranges):
+    common = [Rollback("c1", version) for version, _ in ranges[:-1]]
+    assert list_signed_directives(common, {}, ranges) == [Rollback("c1", 20)]
 
 
 ROLLBACK, FREEZE = Rollback("c1", 5), SetFrozen(True)

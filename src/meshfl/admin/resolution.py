@@ -1,5 +1,6 @@
 """The signed changes that end a conflict between two branches of changes."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
@@ -11,7 +12,7 @@ from meshfl.admin.mesh_graph import build_mesh_graph
 from meshfl.admin.registry import OperatorState
 from meshfl.admin.replay import apply_change
 from meshfl.admin.revocation import revoke_missing_devices
-from meshfl.client.schema import FleetInfo
+from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.node.changes import (
     DeviceRevocation,
     Enrollment,
@@ -66,7 +67,7 @@ def list_kept_directives(
     """
     registry, applied_hash = state.registry, bytes.fromhex(fleet.applied_change_hash)
     kept_hashes = list_chain_hashes(registry.changes)
-    directives = {
+    directives: dict[int, Directive] = {
         sequence: linked.directive
         for sequence, linked in registry.build_change_log().directives.items()
         if isinstance(linked.directive, SetSettings | SetFrozen | Rollback | Activate)
@@ -77,11 +78,11 @@ def list_kept_directives(
     else:
         # No reached node has the applied branch, which forks at or before its last directive.
         start = fleet.applied_change_count - 1
-        for sequence in (sequence for sequence in reversed(directives) if sequence < start):
-            if not _is_effect_missing(directives[sequence], fleet):
-                break
-            start = sequence
-    pending: list[Directive] = [directives[number] for number in directives if number >= start]
+        earlier = {sequence: item for sequence, item in directives.items() if sequence < start}
+        missing = _select_missing_directives(earlier, fleet)
+        start, directives = min(missing, default=start), directives | missing
+    pending = [directives[number] for number in directives if number >= start]
+    pending = [directive for directive in pending if directive != SetSettings(())]
     if applied_hash in kept_hashes:
         return pending
     common = [directives[sequence] for sequence in directives if sequence < start]
@@ -159,22 +160,30 @@ def _reverse_rollbacks(
     """
     cluster_ids = [cluster.cluster_id for cluster in fleet.clusters]
 
-    def list_targets(directives: Iterable[Directive]) -> set[tuple[str, int]]:
-        rollbacks = (item for item in directives if isinstance(item, Rollback))
-        return {(resolve_cluster_id(r.cluster_id, cluster_ids), r.version) for r in rollbacks}
+    def count_targets(directives: Iterable[Directive]) -> Counter[tuple[str, int]]:
+        items = (item for item in directives if isinstance(item, Rollback))
+        return Counter((resolve_cluster_id(r.cluster_id, cluster_ids), r.version) for r in items)
 
-    kept_targets, discarded_targets = list_targets(kept), list_targets(discarded or ())
+    kept_counts, discarded_counts = count_targets(kept), count_targets(discarded or ())
     for cluster in fleet.clusters:
-        ranges, restored_version = list(cluster.rollback_ranges), 0
-        if cluster.rollback and cluster.rollback.state == "pending":
-            ranges.append((cluster.rollback.version, cluster.version))
+        ranges, restored_version = _list_rollback_ranges(cluster), 0
+        applied_counts = Counter(version for version, _ in ranges)
         for version, replaced_version in reversed(ranges):
             target = cluster.cluster_id, version
-            if target in kept_targets or not (discarded is None or target in discarded_targets):
+            is_kept = applied_counts[version] <= kept_counts[target]
+            if is_kept or not (discarded is None or target in discarded_counts):
                 break
+            applied_counts[version] -= 1
             restored_version = replaced_version
         if restored_version:
             yield Rollback(cluster.cluster_id, restored_version)
+
+
+def _list_rollback_ranges(cluster: ClusterInfo) -> list[tuple[int, int]]:
+    """Return `rollback_ranges`, and that of a pending rollback."""
+    if cluster.rollback and cluster.rollback.state == "pending":
+        return [*cluster.rollback_ranges, (cluster.rollback.version, cluster.version)]
+    return cluster.rollback_ranges
 
 
 def _restore_freezes(
@@ -194,7 +203,26 @@ def _restore_freezes(
     return [SetFrozen(is_frozen), *(SetFrozen(not is_frozen, name) for name in names)]
 
 
-def _is_effect_missing(directive: Directive, fleet: FleetInfo) -> bool:
+def _select_missing_directives(
+    directives: Mapping[int, Directive], fleet: FleetInfo
+) -> dict[int, Directive]:
+    """Return the newest `directives` whose effect `fleet` lacks, by sequence number.
+
+    They may precede the fork, so each setting keeps only its last value, which is safe to repeat.
+    """
+    history, missing = list(directives.values()), dict[int, Directive]()
+    for sequence in reversed(directives):
+        directive = history.pop()
+        if not _is_effect_missing(directive, history, fleet):
+            break
+        if isinstance(directive, SetSettings):
+            later = merge_settings(missing.values())
+            directive = SetSettings(tuple(p for p in directive.values if p[0] not in later))
+        missing[sequence] = directive
+    return missing
+
+
+def _is_effect_missing(directive: Directive, earlier: list[Directive], fleet: FleetInfo) -> bool:
     match directive:
         case SetSettings(values):
             return not (fleet.refusal or dict(values).items() <= fleet.changed_settings.items())
@@ -202,8 +230,10 @@ def _is_effect_missing(directive: Directive, fleet: FleetInfo) -> bool:
             clusters = (c for c in fleet.clusters if cluster_id in (None, c.cluster_id))
             return any(cluster.frozen != is_frozen for cluster in clusters)
         case Rollback(cluster_id, version):
-            rollbacks = (c.rollback for c in fleet.clusters if c.cluster_id == cluster_id)
-            return any(rollback is None or rollback.version != version for rollback in rollbacks)
+            for cluster in (c for c in fleet.clusters if c.cluster_id == cluster_id):
+                targets = [target for target, _ in _list_rollback_ranges(cluster)]
+                is_newest = cluster.rollback is not None and cluster.rollback.version == version
+                return not is_newest and targets.count(version) <= earlier.count(directive)
         case Activate(level):
             return level > fleet.protocol_level and level != fleet.pending_level
     return False
