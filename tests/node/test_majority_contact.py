@@ -1,9 +1,14 @@
 """What a command reports while the field links of its gateway's tree are idle."""
 
+import asyncio
 import shutil
 from itertools import pairwise
+from unittest.mock import AsyncMock, Mock
+
+import pytest
 
 from meshfl.launcher.fault_commands import BlockPeers
+from meshfl.node import majority_contact
 from tests.support.commands import run_command
 from tests.support.waiting import wait_until
 
@@ -51,3 +56,14 @@ def test_weather_behind_a_cut_claims_no_majority(create_fleet):
     assert "no contact" not in run_command("fleet", "weather", *options).output
     cut_link(fleet, nodes[0], nodes[1])
     assert "no contact with a majority" in run_command("fleet", "weather", *options).output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_failover_during_the_census_is_no_missing_majority(monkeypatch):
+    """The query finds the proposer dead, so the gateway is an orphan at the second poll."""
+    monkeypatch.setattr(majority_contact, "reaches_majority", Mock(side_effect=[True, False]))
+    monkeypatch.setattr(
+        majority_contact.MeshQueries, "poll_query", AsyncMock(return_value=(None, 0.0))
+    )
+    check = majority_contact.MajorityCheck(Mock(), is_forwarded=False)
+    assert [asyncio.run(check.poll_result()) for _ in range(2)] == [None, None]

@@ -212,3 +212,9 @@ def test_a_revised_wind_is_no_change_of_unit(usual_speed, revised_speed):
     newest_row = np.interp(HOURS, [ORIGIN - 5, ORIGIN + 1], [usual_speed, revised_speed])
     drivers = read_regular_issues(np.full(len(HOURS), usual_speed), newest_row)
     assert isinstance(drivers, Drivers) and not drivers.has_unit_change
+
+
+@pytest.mark.xfail(strict=True, reason="such a revision has the values of a conversion")
+def test_a_wind_revised_from_its_first_hour_is_no_change_of_unit():
+    drivers = read_regular_issues(np.full(len(HOURS), 4), np.full(len(HOURS), 11))
+    assert isinstance(drivers, Drivers) and not drivers.has_unit_change

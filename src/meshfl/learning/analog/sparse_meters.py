@@ -46,7 +46,8 @@ def interpolate_sparse_rows(windows: Windows) -> Floats:
             noise_kw[row] = _NOISE_FACTOR * np.nanmean(np.minimum(np.abs(changes), limit))
             if abs(changes[-1]) > limit:
                 change_kw = _measure_new_deviation(past[row], knots[-2:], day_steps)
-                _flatten_last_gap(past[row], knots[-2:], targets, change_kw)
+                if abs(change_kw) > limit:
+                    _flatten_last_gap(past[row], knots[-2:], targets, change_kw)
     return noise_kw
 
 
