@@ -204,7 +204,7 @@ def _restore_freezes(
 
 
 def _select_missing_directives(
-    directives: Mapping[int, Directive], fleet: FleetInfo
+    directives: dict[int, Directive], fleet: FleetInfo
 ) -> dict[int, Directive]:
     """Return the newest `directives` whose effect `fleet` lacks, by sequence number.
 
