@@ -12,6 +12,7 @@ from meshfl.protocol.policy import Rollback, SetFrozen
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import plan_fleet
+from tests.rounds.support import list_events
 from tests.support.simulated_fleet import check_promises, collect_entries, start_simulation
 
 FLEET = LightFleet(50, 5, 1, round_interval_seconds=1.0)
@@ -202,3 +203,22 @@ def test_a_frozen_cluster_on_slow_disks_commits_a_rollback(write_seconds):
         simulation.run_for(5)
         simulation.issue_directive(0, Rollback(cluster_id, version))
         assert count_saved_versions(simulation, 30)[cluster_id] >= 1
+
+
+@pytest.mark.parametrize("write_seconds", [0.5, 0.8, 1.1, 1.5])
+def test_a_member_whose_late_vote_is_counted_has_trained(write_seconds):
+    """One write of most relays exceeds the timeout, but ends before their children's replies."""
+    links = [(index, index + 1) for index in range(29)]
+    with Simulation(plan_fleet(30, 30, links=links, round_seconds=0)) as simulation:
+        simulation.run_until(lambda: len(list_events(simulation, Save)) > 6, 600)
+        version = list_events(simulation, Save)[-1].version
+        delayed_nodes = set(range(5, 25))
+        for node in delayed_nodes:
+            conditions = NodeConditions(write_delay_seconds=write_seconds)
+            simulation.apply_action(SetConditions(node, conditions))
+        simulation.run_for(1)
+        for node in delayed_nodes:
+            simulation.apply_action(SetConditions(node, NodeConditions()))
+        simulation.run_until(lambda: list_events(simulation, Save)[-1].version > version, 600)
+    assert list_events(simulation, Save)[-1].version == version + 1
+    check_promises(simulation)

@@ -2,7 +2,8 @@
 
 CATCHING_UP   The device fetches the epoch and the models that the request names.
 WORKING       It has applied the request, and waits for its write and its computations.
-READY         It waits for its children.
+READY         It waits for its children. If it had given up on a slow write, and that brings its
+              vote after all, it is WORKING again. Its vote would otherwise count without its work.
 ANSWERED      Its answer has left. Later replies hold only answers of late children.
 
 A timeout can take the answer in any state, so it is built when it leaves, and holds only what is
@@ -52,6 +53,8 @@ class WaveTask(Struct, Generic[RequestT], eq=False):
     waves: Waves
     replica: Replica
     state: TaskState = CATCHING_UP
+    # The state became READY without the device's vote.
+    is_vote_late: bool = False
     # In a census or collect wave, each child with each vote set that it sent. See inspection.relay.
     child_voters: tuple[tuple[int, bytes], ...] = ()
 
@@ -62,7 +65,9 @@ class WaveTask(Struct, Generic[RequestT], eq=False):
                 return
             self.state = WORKING
         elif self.state is not WORKING:
-            return
+            if not (self.is_vote_late and self.state is READY and replica.vote is not None):
+                return
+            self.state, self.waves.is_own_answer_pending = WORKING, True
         # Otherwise the device is ahead of the proposer, and has no work.
         if replica.head.hash == header.head_hash:
             if replica.vote is None and not replica.is_durable:
@@ -70,7 +75,7 @@ class WaveTask(Struct, Generic[RequestT], eq=False):
                     return
             elif not self._advance_work():
                 return
-        self.state = READY
+        self.state, self.is_vote_late = READY, replica.vote is None
         self.waves.finish_own_answer()
 
     @abstractmethod
