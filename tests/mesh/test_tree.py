@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from meshfl.admin.placement import Placement
 from meshfl.faults.actions import SetCuts
 from meshfl.host.packet_exchange import PacketExchange
+from meshfl.mesh.neighbors import is_absent
 from meshfl.mesh.pacing import PACKET_RANGE_COUNT, choose_absent_ranges
 from meshfl.protocol.frames import decode_message
 from meshfl.protocol.history import WaveEnd
@@ -238,3 +239,11 @@ def test_relays_that_died_between_rounds_do_not_delay_the_next_round():
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     *_, normal_seconds, seconds = [w.duration_seconds for w in waves if w.kind == "collect"]
     assert seconds < normal_seconds + 3
+
+
+@pytest.mark.xfail(strict=True, reason="one range of all indexes replaces over 256 gaps")
+def test_a_large_minority_lists_only_absent_devices_before_a_long_pause():
+    present = BitMap(index for index in range(40_000) if index % 80)
+    bounds = choose_absent_ranges(present, 1, pause_seconds=900, needs_all=True)
+    assert is_absent(bounds, 50_000)
+    assert sum(is_absent(bounds, index) for index in present) < len(present) / 10
