@@ -7,14 +7,14 @@ import pytest
 from aiohttp import StreamReader
 
 from meshfl.errors import InputError
-from meshfl.node.http.requests import _extend_body
+from meshfl.node.http.requests import _read_chunk
 
 
 def test_a_connection_that_closed_before_the_read_gives_an_incomplete_body():
     async def read_body():
         loop = asyncio.get_running_loop()
         content = StreamReader(Mock(connected=False), 1024, loop=loop)
-        await _extend_body(bytearray(), Mock(content=content), 1024, loop.time() + 1)
+        await _read_chunk(Mock(content=content), loop.time() + 1)
 
     with pytest.raises(InputError, match="incomplete"):
         asyncio.run(read_body())
