@@ -196,3 +196,46 @@ Written before the runs. 32 cores cannot lose power, and their paths cross about
 The first run broke P4, which left a fourth question: does the fix hold at that size? No smaller fleet has paths on which most replies are lost.
 
 ## 500 machines with power loss and blank disks
+
+**1,000 machines were asked for twice, and only 500 were available.** So the promises have still never held on 1,000. Each machine had one core and 800 devices, under 5% churn and a Zipf-distributed load of 500 requests a second.
+
+The scripts gained three faults and two audits:
+
+- An `outage` takes the power of a quarter of the machines, and freezes the proposer's node if it is elsewhere. A `blackout` takes that of all. The nodes freeze at one instant, and the power goes during
+  the freeze, since a command can take 50 s to reach all machines. That drops the writes that had no fsync.
+- With `blank`, a tenth of the machines lose their disk at their first start, choice, vote, commit or served version.
+- Each disk is read after the power loss, before its node restarts, and again at the end. It must have every acknowledged reading, and every version that names one of its devices as a witness.
+- Each epoch's counts must cover the devices that commit it, and add up to at most the roster.
+
+```sh
+churn:70:0 blank:20:1+blank faults:12:3+outage+blackout --outage-seconds 40 --restart-seconds 25 --seed 905    # 86f8b202; fleets of seeds 901, 903 and 902
+churn:10:0+outage+outage faults:12:2+outage+blackout --outage-seconds 30 --restart-seconds 15 --seed 905       # bc040796 with the fix, on other machines
+```
+
+| Measured | 86f8b202 | bc040796 with the fix |
+|---|---|---|
+| P1 to P3 | Hold | Hold |
+| P4 under churn, freezes, cuts and blank disks | Holds | Holds; blank disks were not repeated |
+| P4 after an outage | **[Violated](bugs/restarted-nodes-overflow-the-marker-list.md)** | Holds, 3 times |
+| Machines' power losses; acknowledged readings; checks of a witness's copy; lost | 625; 27,721; 4,984; none | 500; 18,931; 4,278; none |
+| Counts, in 203 and 168 epochs | Exact | Exact |
+| With 50 blank disks | 400,000 members, no skipped version, a model after 6.3 s | |
+| Time to model | 5.3 s | 4.5 and 5.7 s |
+| Time between versions, p50 / worst | 1.23 / 2.03 s, of 49 | 1.1 / 1.8 s, of 12 |
+| Next version after a freeze; after its end | 2.6 to 3.0 s; 0.7 to 2.1 s | 2.1 to 2.4 s; 1.2 to 1.8 s |
+| The same for a 60/40 cut | 3.0 to 4.4 s; 2.6 to 4.0 s | 2.3 to 4.2 s; 2.5 to 4.1 s |
+| The same for an outage | 3.8 s; 5.3 s | 2.3 to 4.1 s; 4.0 to 4.2 s |
+| Next version after a blackout's end | 5.0 s | 4.5 s |
+
+Time to model is from the first process's start until 99% of each node's devices serve. The report found round 1 accurate in the two runs that it evaluated. The run `churn` at 86f8b202 has no such time, since some machines started 2.6 s late.
+In the second set, only the blackout cut the power; its outages killed the processes.
+
+**The violation is not certain to recur.** The former code ran one more outage on the second set of machines, and `verify` passed. Its waits were still longer: see the bug's record.
+
+**Wrong guess.** The count audit first reported 29,096 commits of a cluster with 28,784 members. A machine had missed the choice wave, and its devices were that epoch's joiners, which the record counts separately.
+
+**Tails that remain**, from the histories and the code, without an experiment:
+
+- When the cut left the standby on the smaller side, that side's root took the fleet over at the heal, in both sets. That costs two censuses and 4.0 s, against 2.5 s. A root keeps its term for some seconds after it loses its quorum.
+- During an outage, the root changed 2 to 5 times in 16 to 26 epochs, where churn alone would replace it once in 80. In one case its last wave had reached under a third of the devices, so a relay near it had left.
+- The first survey runs two or three times, because the first machines start it before the last have loaded the program. Each attempt takes 0.4 to 1.1 s.
