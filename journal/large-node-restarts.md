@@ -6,8 +6,8 @@ A traced run of 86f8b202, with a sampling profiler on half of the machines, need
 
 | Finding | Time | Change |
 |---|---|---|
-| [Nodes built rival trees](bugs/large-nodes-elect-roots-while-they-start.md), because the uplink timeout expired during their own start | The first census after the blackout took 24 s, while most nodes had answered after 10 to 13 s. In the cold start, three nodes got the survey 14 s late | The timeout covers a node's start |
-| The survey timed out after 30 s, and ran again | 10 s of CPU time per node | Initial timeouts grow with a node's size |
+| [Nodes built rival trees](bugs/large-nodes-elect-roots-while-they-start.md), because the uplink timeout expired during their own start | The first census after the blackout took 24 s, while half of the nodes had answered after about 14 s. In the cold start, at least three nodes got the survey 14 s late | The timeout covers a node's start |
+| The survey timed out after 30 s, and ran again | 10 s of CPU time per node | [Initial timeouts grow with a node's size](bugs/large-node-surveys-twice.md) |
 | [Many restarts at once blocked nodes](bugs/many-restarts-block-a-node.md) | Slices of up to 3.5 s, and 23 closed connections | One scan of the inbox |
 | A restarted node collapsed its heap into huge pages at once, on its only core | The event loop waited for the core for about 15% of 15 s | It waits for a new version |
 | A restarted node polls each device for an early round every 2 s | 8% of its CPU time | None: a longer interval would delay the round that a restarted node asks for |
@@ -29,7 +29,7 @@ large:160:0+blackout --outage-seconds 5 --restart-seconds 105    # 100,000 devic
 | Next version after the blackout | 109 s | 76 s | 60 s, missed |
 | Survey | Times out, and runs twice | Runs once | |
 | First census after the blackout | 44 s, and times out | 11 s | |
-| Censuses of rival trees with over 20,000 devices | 4 | None | |
+| Censuses of rival trees with over 90,000 devices | 4 | None | |
 | Connections closed as silent | 58 | None | |
 | Second round | 36 s | 30 s | |
 | P1 to P4; counts in each of 5 epochs | Hold; exact | Hold; exact | |

@@ -236,6 +236,24 @@ In the second set, only the blackout cut the power; its outages killed the proce
 
 **Tails that remain**, from the histories and the code, without an experiment:
 
-- When the cut left the standby on the smaller side, that side's root took the fleet over at the heal, in both sets. That costs two censuses and 4.0 s, against 2.5 s. A root keeps its term for some seconds after it loses its quorum.
-- During an outage, the root changed 2 to 5 times in 16 to 26 epochs, where churn alone would replace it once in 80. In one case its last wave had reached under a third of the devices, so a relay near it had left.
+- After the first cut of `faults`, the smaller side's root took the fleet over, in both sets. That costs two or three censuses and 4.0 s, against 2.5 s. It was probably the standby, whose higher term outlasts its quorum by some seconds.
+- During an outage, the root changed 1 to 4 more times in 16 to 26 epochs, where churn alone would replace it once in 80. In one case its last wave had reached under a third of the devices, so a relay near it had left.
 - The first survey runs two or three times, because the first machines start it before the last have loaded the program. Each attempt takes 0.4 to 1.1 s.
+
+## 40 machines with 400,000 devices
+
+Three commits ran alternately on one set of machines, with fleets of seeds 921 to 923, for 52 s each (`sSEED:52:0`). All nine runs had the trace and 5% churn, and passed `verify`. Cells have the three runs in that order.
+Time to model is from the trace. For the one run that it evaluated, `report` found round 1 accurate, and gave 15.3 s instead of 14.3.
+
+| Measured | Target | 0.5.0 | 86f8b202 | f0b0b1c1 |
+|---|---|---|---|---|
+| Time to model, s | | 14.6, 13.0, 17.0 | 15.2, 18.1, 19.2 | 12.5, 14.3, 14.4 |
+| Mean round, of 7 to 11, s | 1.3 | 4.35, 3.81, 4.33 | 4.70, 4.25, 4.57 | 3.53, 3.79, 3.80 |
+| Slowest round, s | | 7.1, 4.6, 5.4 | 11.8, 8.2, 6.0 | 4.8, 5.1, 4.4 |
+| CPU time per round of the mean node, s | | 2.04, 2.04, 2.05 | 2.08, 2.00, 1.99 | 1.88, 1.90, 1.94 |
+| The same of the busiest node, s | | 3.24, 2.58, 2.92 | 3.26, 2.69, 3.15 | 2.35, 2.58, 2.67 |
+
+**The target is missed.** The mean round is 0.89 of 0.5.0's, and the ranges just touch. The target came from a run in which 0.5.0 took 2.03 s, and 1.01 s of CPU time. Here it takes twice both,
+on [slower machines](large-node-restarts.md#result), so only the ratios carry over: 1.3 s would be 0.64. On these machines the CPU time alone exceeds the target. [The time breakdown](time-breakdown.md) has the phases.
+
+[4,000,000 devices](large-node-restarts.md) have their own entry. All runs for this release took 323 core-hours, of which the two sets of 500 machines took 297.

@@ -3,7 +3,7 @@
 **Problem.** Histories say when a wave ended, but not whether the nodes computed or waited meanwhile. `benchmarks/time_breakdown/` therefore runs each node with a
 trace of its event loop. In three alternating runs, time to model was 11.4 s with the trace and 11.7 s without. [The simulated radio](radio-time-breakdown.md) has its own table.
 
-All figures are measured, with 400,000 devices, 5% churn an hour and default settings. **Only 500 of the 1,000 machines were available**, so each hosts 800 devices.
+All figures are measured, with 400,000 devices unless stated, 5% churn an hour and default settings. **Only 500 of the 1,000 machines were available**, so each of those hosts 800 devices.
 Their traffic is tunneled, their processors differ by up to a factor of 2, and their clocks by tens of milliseconds.
 
 ```sh
@@ -35,29 +35,45 @@ The shares cover the time until 90% had finished. The rows of a regular round ar
 | Commit, the lost collect wave, and the standby's | 5.46 | | 5.24 / 5.41 / 5.46 | 49 / 10 / 5 | 4 / 14 / 18 | A fault: each node computes 3.2 s instead of 1.5 s, and the far fragments join late |
 | Validation | 0.72 | | 0.41 / 0.71 / 0.72 | 17 / 8 / 9 | 4 / 0 / 62 | More work: one node computes 0.6 s |
 | Propose | 0.73 | | 0.71 / 0.73 / 0.73 | 65 / 9 / 2 | 5 / 17 / 2 | No tail |
-| **500 machines, commit 300de381: time to model** | **3.9** | **0.4** | | | | |
-| Start | 1.71 | | 0.60 / 0.81 / 1.71 | 13 / 75 / 0 | 4 / 9 / 1 | Slower machines: equal work takes them 1.4 times the CPU time |
-| Survey, after an attempt of 0.26 s | 0.62 | | 0.16 / 0.30 / 0.62 | 23 / 6 / 2 | 7 / 12 / 51 | They wait for the nodes below them |
-| Propose the partition | 0.45 | | 0.15 / 0.36 / 0.45 | 9 / 5 / 2 | 5 / 20 / 61 | 1.4 times the CPU time, and a request 0.09 s later |
-| Collect | 0.64 | | 0.17 / 0.33 / 0.64 | 21 / 6 / 0 | 3 / 14 / 56 | They wait for the nodes below them |
-| Validation; propose | 0.10; 0.16 | | 0.13 / 0.15 / 0.16 | 21 / 8 / 1 | 5 / 38 / 28 | No tail |
-| Commit and serve | 0.30 | | 0.07 / 0.11 / 0.30 | 36 / 11 / 2 | 9 / 38 / 4 | 1.3 times the CPU time |
-| **500 machines: regular round** | **1.6** | **0.3** | | | | |
-| Collect | 0.92 | | 0.69 / 0.82 / 0.92 | 12 / 7 / 1 | 3 / 10 / 59 | More work: the root's machine computes 0.67 s, and the mean 0.15 s |
-| Validation | 0.29 | | 0.00 / 0.05 / 0.29 | 2 / 5 / 0 | 1 / 0 / 86 | More work: one machine scores for up to 0.7 s |
-| Propose | 0.19 | | 0.16 / 0.19 / 0.19 | 19 / 8 / 1 | 6 / 35 / 29 | No tail |
-| **500 machines, commit fac45644: regular round** | **1.6** | **0.3** | | | | |
-| Collect | 0.95 | | 0.67 / 0.81 / 0.95 | 12 / 7 / 1 | 4 / 6 / 69 | Slower machines: the same few take 3 times the mean CPU time, and wait up to 0.5 s for their core |
-| Validation; propose | 0.31; 0.20 | | 0.17 / 0.20 / 0.20 | 18 / 8 / 1 | 7 / 35 / 30 | As before |
+| **40 machines, commit f0b0b1c1: time to model (median of 3)** | **14.3** | **8.8** | | | | |
+| Start | 1.32 | | 0.87 / 1.07 / 1.32 | 2 / 91 / 0 | 2 / 0 / 5 | No tail |
+| Signatures and survey | 7.30 | | 4.68 / 6.11 / 7.30 | 61 / 6 / 0 | 3 / 0 / 30 | Slower machines: equal work takes the slowest 6.5 s, and the mean 4.2 s |
+| Choice; propose the partition | 0.98; 0.57 | | 0.73 / 0.90 / 0.98 | 63 / 5 / 0 | 2 / 1 / 30 | No tail |
+| Commit and collect | 2.04 | | 1.12 / 1.37 / 2.04 | 62 / 8 / 0 | 5 / 4 / 21 | 1.3 times the CPU time |
+| Validation; propose | 0.17; 0.45 | | 0.43 / 0.45 / 0.45 | 72 / 11 / 0 | 8 / 7 / 2 | No tail |
+| Commit and serve | 1.44 | | 0.50 / 0.82 / 1.44 | 61 / 14 / 0 | 8 / 12 / 3 | 1.2 times the CPU time |
+| **40 machines: mean round (the same run)** | **3.8** | **1.9** | | | | |
+| Commit and collect | 2.41 | | 1.87 / 2.33 / 2.41 | 44 / 11 / 1 | 7 / 8 / 31 | They wait for the nodes below them. The busiest computes 1.8 s, and the mean 1.3 s |
+| Validation | 0.54 | | 0.04 / 0.38 / 0.54 | 13 / 10 / 2 | 5 / 2 / 67 | More work: a node computes up to 0.34 s |
+| Propose | 0.57 | | 0.54 / 0.56 / 0.57 | 68 / 11 / 0 | 8 / 8 / 3 | No tail |
+| **40 machines, 4,000,000 devices: time to model** | **117** | **79** | | | | |
+| Start | 4.8 | | 2.5 / 3.4 / 4.8 | 0 / 83 / 0 | 2 / 0 / 15 | One node started 2 s late |
+| Signatures and survey | 67.2 | | 46.3 / 58.1 / 67.2 | 66 / 9 / 0 | 3 / 0 / 21 | Slower machines: the slowest computes 57 s, and the mean 45 s |
+| Choice; propose the partition | 10.8; 4.9 | | 6.2 / 8.2 / 10.8 | 69 / 4 / 0 | 3 / 0 / 24 | 1.2 times the CPU time |
+| Commit and collect | 15.2 | | 13.0 / 14.3 / 15.2 | 61 / 7 / 0 | 4 / 18 / 10 | The busiest computes 13 s, and the mean 10 s |
+| Validation; propose | 0.6; 3.6 | | 3.6 / 3.6 / 3.6 | 77 / 12 / 0 | 7 / 3 / 2 | No tail |
+| Commit and serve | 10.2 | | 5.9 / 9.4 / 10.2 | 52 / 15 / 0 | 6 / 24 / 4 | No tail |
+| **500 machines, bc040796 with the fix of P4: time to model (better of 2)** | **4.5** | **1.6** | | | | |
+| Start | 1.47 | | 0.69 / 0.88 / 1.47 | 11 / 78 / 0 | 2 / 5 / 5 | Slower machines: 1.2 times the CPU time |
+| Survey, after an attempt of 0.59 s | 0.56 | | 0.16 / 0.28 / 0.56 | 29 / 4 / 0 | 2 / 12 / 53 | They wait for the nodes below them |
+| Choice; propose the partition | 0.30; 0.27 | | 0.10 / 0.17 / 0.30 | 27 / 4 / 0 | 2 / 0 / 67 | 1.2 times the CPU time |
+| Commit and collect | 0.43 | | 0.16 / 0.24 / 0.43 | 29 / 7 / 1 | 4 / 18 / 41 | They wait for the nodes below them |
+| Validation; propose | 0.12; 0.13 | | 0.12 / 0.13 / 0.13 | 26 / 7 / 1 | 5 / 41 / 20 | No tail |
+| Commit and serve | 0.62 | | 0.07 / 0.11 / 0.62 | 38 / 12 / 2 | 8 / 37 / 3 | 1.2 times the CPU time; the tail was not traced |
+| **500 machines: regular round (the same run)** | **1.05** | **0.3** | | | | |
+| Commit and collect | 0.58 | | 0.47 / 0.57 / 0.58 | 17 / 8 / 2 | 4 / 7 / 61 | They wait for the nodes below them. The busiest computes 0.38 s, and the mean 0.14 s |
+| Validation | 0.17 | | 0.08 / 0.16 / 0.17 | 4 / 7 / 1 | 2 / 1 / 81 | More work: a node computes up to 0.13 s |
+| Propose | 0.17 | | 0.16 / 0.17 / 0.17 | 23 / 8 / 1 | 5 / 39 / 22 | No tail |
 
-On 32 cores, a forecast request took 20 to 22 ms at p50, and 51 to 73 ms at p99; 4 to 7 of about 1,100 failed in each run with a kill. On 500 machines, the slowest of 48,468 took 0.21 s.
+On 32 cores, a forecast request took 20 to 22 ms at p50, and 51 to 73 ms at p99; 4 to 7 of about 1,100 failed in each run with a kill. On 500 machines, the slowest of 33,756 in a run without faults took 0.43 s.
 
 **The limits** are computed.
 
 - Time to model on 32 cores: each core generates readings and signatures for 12,500 devices, and runs two epochs, which takes 4.7 s at the least.
 - A round on 32 cores: the nodes' mean CPU time, as if nobody waited. That is the limit of this implementation; [compiled arrays](device-cpu.md#arrays-with-a-compiled-kernel) ran one wave 27 times as fast.
   A failover adds the 2 s of the round before the kill, and one beacon per device, at about 30 µs.
-- 500 machines: that CPU time divided among them, 0.30 s and 0.22 s, plus 9 or 5 traversals of 13 machine hops at 1 ms. The time to model starts when the first node is up.
+- 40 and 500 machines: the nodes' mean CPU time, which for time to model includes loading the program. On 500, a round adds 5 traversals of 13 machine hops at 1 ms.
+  Time to model starts with the first process. The earlier 3.9 s on 500 machines started when the first node was up, and had no choice wave.
 
 ## Since release 0.5.0, on 32 cores
 
@@ -118,7 +134,8 @@ The second run had other machines, some of them much slower: 14 links timed out 
 - **A round on 32 cores, 1.5 times the limit.** The busiest node of each wave computes for 2.45 s in all, which alone exceeds the target of 2.4 s. Repair holds are not the cause: in a simulation of 16 nodes,
   all were idle for under 0.2 s at the end of a collect wave.
 - **The round of a kill, 1.6 times the limit.** The mean node computes for 3.5 to 4.5 s of it, since the kill discards a nearly complete collect wave. Most of the rest is probably the wait for the far fragments. Meeting 5 s needs a shorter regular round.
-- **500 machines, 10 and 5 times the limit.** The machines wait for 70% of a round. Each collect wave waits for its slowest machine, and the start waits 0.9 s beyond the 90%. Closing a collect wave
+- **40 machines, 1.6 and 2.0 times the limit; with 4,000,000 devices, 1.5 times.** The targets of 1.3 s and 60 s lie below these machines' CPU time. The slowest machine's signatures end the survey, and
+  devices cannot move to a faster one. In a round, the busiest node of each wave computes for 2.6 s in all.
+- **500 machines, 2.8 and 3.5 times the limit.** The machines wait for 70% of a round. Each collect wave waits for its slowest machine, and the start waits 0.6 s beyond the 90%. Closing a collect wave
   without the last machines would remove that tail, but their devices would miss the round, and their restarted ones would stay unconfirmed. That was not built.
-- **Validation** runs on three machines next to the root, while all others wait. On 32 cores it takes 0.2 s, and up to 1.1 s if clusters have new adapters. The rows of 500 machines precede its
-  division, and there it took up to 4.2 s when its first samples failed.
+- **Validation** runs on three machines next to the root, while all others wait. On 32 cores it takes 0.2 s, and up to 1.1 s if clusters have new adapters. On 40 slower machines it takes 0.5 s.

@@ -7,6 +7,8 @@
 **Fix.** On stream links, no message is queued for a stopped device. So one scan now serves all devices that have stopped since the last. A temporary check of that invariant never failed in 601 tests, including the campaign's.
 A host with field links still scans for each restart, since its messages can arrive later. It has few devices outside the simulator.
 
+**Result.** The repeated run closed no connection, against 58 on the same machines.
+
 **Cost.** None.
 
 **Test.** `test_many_restarts_scan_the_inbox_once`, in `tests/host/test_router.py`.
