@@ -252,3 +252,5 @@ A run at 26106f47 also closed no large wave in the 580 s that it was followed.
 
 The cause was not traced. The elected tree had a quorum once, and then lost two thirds of its devices, so it was still changing. Field links have no standby, and elect by provisioned rank.
 With 20,000 devices, the same conditions pass `verify`. No test is small enough to run in CI and known to show this, so the known issue names the command. Regions of 12,500 avoid a tree of this size.
+
+[A later run](one-radio-log.md) traced and fixed it.
