@@ -74,6 +74,15 @@ A *line* has the depth of the full fleet, or half of it with 2.5 times the churn
 The two rules of the election were not separated at full size. A first version added the size's term to the provisioned rank. But the root's own neighbors have ranks of over 1,000, since they share its failure domain, so a subtree
 of 1,000 devices could still have won. In a run of that version, churn also stopped the new root during its collect wave, and the version came 490 s after the first death.
 
+## In regions
+
+At 9fe87d68, 400,000 devices in 32 regions of 12,500 had their first models after these times. Each is one run with seed 43, and passed `verify`. No regular round was simulated.
+
+| | Target | Fastest / median / slowest region |
+|---|---|---|
+| `wisun-150-imperfect` without a survey | 400 s | 244 / 261 / 334 s |
+| `wisun-50` with a survey | 900 s | 298 / 338 / 381 s |
+
 ## What failed
 
 | Attempt | Result |
