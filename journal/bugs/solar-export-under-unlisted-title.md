@@ -23,6 +23,10 @@ None of 60 files with a plain title was refused.
 **Cost.** A load that is 0 in every night needs one flag under such a title. That holds for none of the 675 real meters of the manual over their whole range, and for one over its first week.
 The irradiance of all 9 substations counts as solar, in each week.
 
+**Tried: refuse every unknown title,** unless it or the header names load or import. That ends the misses of the sign, and deletes the check of the nights. But 159 of 1,850 import tests then
+failed, among them 10 or more of the 46 layouts of utilities, and plain titles such as `Lastgang Werk Nord` and `Account,0000000001`, which must give the result of a clean file.
+Two files that differ only in `Rückfluss` and `Werk Nord` need opposite results, so only a vocabulary separates them. It was undone.
+
 **Open.** Export that continues at night, register totals, and the other rows of the table.
 
 **Tests.** `test_any_title_of_solar_values_needs_a_flag`, `test_an_unambiguous_daily_load_needs_no_flag`.

@@ -146,6 +146,11 @@ def run_fleet(
             )
             if plan.division:
                 check_topology(run.fleet, plan.division, requires_quorum=rounds is not None)
+            if rating_count := plan.count_ignored_ratings():
+                run.console.out(
+                    f"warning: {rating_count:,} ratings in devices.csv differ from those of the "
+                    "nodes; to apply them, run `meshfl device rate --from` with that file"
+                )
             settings = plan.settings
             run.check_outputs(settings)
             schedule = run.select_schedule(

@@ -18,9 +18,11 @@ from meshfl.admin.enrollment import NewDevice, enroll_devices, replace_device
 from meshfl.admin.ratings import rate_devices
 from meshfl.admin.registry import open_operator_state
 from meshfl.errors import InputError
+from meshfl.launcher.state import plan_state
 from meshfl.node.config import RATINGS_FILE, read_node_list, read_provisioning
 from meshfl.node.ratings import RatingsFile
 from meshfl.readings.device_columns import read_optional_columns, read_ratings
+from meshfl.readings.fleet import open_fleet
 from meshfl.readings.importing.importer import import_fleet
 from meshfl.readings.importing.options import ImportOptions
 from tests.support.commands import run_command
@@ -126,6 +128,7 @@ def test_rate_contacts_no_node_if_the_registry_is_current(state_directory):
         ("device_id,rating_kw\nb,\na,#REF!\n", "line 3: .*'#REF!' .* leave the cell empty"),
         ("device_id,rating_kw\na,NaN\n", "line 2: .*'NaN' .* leave the cell empty"),
         ("device_id,rating_kw\na,400 kVA\n", "line 2: .* without a unit"),
+        ("device_id,rating_kw,Unit\nb,630,kVA\na,0.4,MVA\n", "line 3: .* another unit"),
         ("device_id;rating_kw\na;630\nb;1.600\n", "line 3: the rating_kw '1.600' is ambiguous"),
     ],
 )
@@ -138,6 +141,25 @@ def test_invalid_table_changes_no_rating(state_directory, tmp_path, content, mes
     ):
         rate_devices(state, ratings_kw)
     assert merge_ratings(state_directory) == RATINGS_KW
+
+
+def test_a_unit_column_without_another_unit_changes_no_rating(tmp_path):
+    content = "device_id,rating_kw,unit\na,400,kVA\nb,,MVA\nc,50,Field service\n"
+    (path := tmp_path / "devices.csv").write_text(content)
+    assert read_ratings(path) == [400, None, 50]
+
+
+def test_a_resumed_run_counts_the_ratings_that_were_edited(state_directory, tmp_path):
+    def count_ignored_ratings():
+        fleet = open_fleet(tmp_path / "fleet")
+        return plan_state(fleet, state_directory, None, {}).count_ignored_ratings()
+
+    assert count_ignored_ratings() == 0
+    path = tmp_path / "fleet/devices.csv"
+    path.write_text(path.read_text().replace(",630\n", ",800\n"))
+    assert count_ignored_ratings() == 1
+    assert run_command("device", "rate", "--from", path, "--state", state_directory).exit_code == 0
+    assert count_ignored_ratings() == 0
 
 
 def test_damaged_file_is_reported_until_it_is_repaired(tmp_path):

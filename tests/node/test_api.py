@@ -9,6 +9,8 @@ from contextlib import closing, suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from unittest.mock import AsyncMock, Mock
+from urllib.error import HTTPError
+from urllib.request import urlopen
 
 import numpy as np
 import pytest
@@ -254,6 +256,13 @@ def test_malformed_requests_cost_only_their_connection(fleet):
             assert TAG.encode() not in send_bytes(fleet, request[:length], is_complete=False)
     assert fleet.get_client(0).is_ready()
     assert TAG not in fleet.read_log(0)
+
+
+def test_an_overlong_url_gets_an_error_in_json(fleet):
+    with pytest.raises(HTTPError) as error:
+        urlopen(f"{fleet.get_entry(0).api_url}/v1/devices/{'x' * 9000}", timeout=TIMEOUT_SECONDS)
+    with error.value as response:
+        assert response.status == 400 and "8,190 bytes" in json.load(response)["error"]
 
 
 def test_relocated_node_off_loopback_needs_tls_and_the_token(create_fleet, tmp_path):

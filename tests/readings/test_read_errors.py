@@ -1,12 +1,16 @@
 """Invalid files and failed reads stay with their device, quote no reading and hide none."""
 
 import errno
+import os
+import subprocess
+import sys
 from unittest.mock import patch
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as parquet
 import pytest
+from msgspec import msgpack
 
 from meshfl.errors import CorruptStoreError, InputError, MeshflError, StorageError
 from meshfl.readings import history_rows
@@ -106,3 +110,18 @@ def test_a_failed_read_of_the_log_hides_no_posted_reading(tmp_path, offset, load
         pytest.raises(CorruptStoreError),
     ):
         buffer.add_readings(0, [START + 900], [load])
+
+
+@pytest.mark.parametrize("has_request", [False, True])
+def test_the_reader_of_a_killed_node_logs_nothing(tmp_path, has_request):
+    request = {"fleet_path": str(tmp_path), "cache_directory": None, "device_ids": []}
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    with open(write_descriptor, "wb") as stdout:
+        child = subprocess.run(
+            [sys.executable, "-m", open_node_source.__module__],
+            input=msgpack.encode(request | {"step_seconds": 900}) * has_request,
+            stdout=stdout,
+            stderr=subprocess.PIPE,
+        )
+    assert child.stderr == b""

@@ -38,6 +38,7 @@ from meshfl.node.config import (
     read_provisioning,
     read_provisioning_header,
 )
+from meshfl.node.ratings import RatingsFile
 from meshfl.node.storage.export import open_snapshot
 from meshfl.protocol.policy import TRIED_SETTINGS
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
@@ -87,6 +88,15 @@ class StatePlan:
         for entry in read_node_list(self.state_directory):
             counts[entry.region].append(entry.device_count)
         return [(sum(sizes), len(sizes)) for sizes in counts.values()]
+
+    def count_ignored_ratings(self) -> int:
+        """Return the number of ratings in devices.csv that the existing nodes do not have."""
+        if self.is_new or not (requested_kw := self.fleet.load_ratings()):
+            return 0
+        actual_kw: dict[str, float] = {}
+        for entry in read_node_list(self.state_directory):
+            actual_kw |= RatingsFile(Path(entry.config).parent).load_ratings()
+        return len(requested_kw.items() - actual_kw.items())
 
     def create_state(self, on_nodes: NodeListener | None = None) -> None:
         """Provision the nodes on loopback addresses, unless they exist, and record the run."""

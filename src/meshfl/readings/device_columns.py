@@ -15,6 +15,9 @@ TEXT_COLUMNS = ("region", "weather_zone")
 RATING_COLUMN = "rating_kw"
 # In a file with semicolons, such a cell is either 1,600 kW or 1.6 kW.
 _AMBIGUOUS_RATING_PATTERN = r"^[1-9]\d{0,2}[.,]\d{3}$"
+_UNIT_COLUMNS = ("unit", "units", "rating_unit")
+# Any other cell of such a column is kW or kVA, or names a business unit.
+_OTHER_UNIT_PATTERN = r"(?i)^[mg]?(w|va)$"
 
 
 def read_text_column(path: Path, name: str) -> list[str] | None:
@@ -41,6 +44,12 @@ def read_ratings(path: Path, accepts_missing_marks: bool = True) -> list[float |
     if table.delimiter == ";":
         is_ambiguous = compute.match_substring_regex(parse_text(cells), _AMBIGUOUS_RATING_PATTERN)
         problems["is ambiguous; write it like 1600 or 1.6"] = np.asarray(is_ambiguous)
+    for name in _UNIT_COLUMNS:
+        if (units := read_text_column(path, name)) is not None:
+            texts = pa.array(units, pa.string())
+            has_other_unit = np.asarray(compute.match_substring_regex(texts, _OTHER_UNIT_PATTERN))
+            problem = f"has another unit in the column {name!r}; convert it to kW"
+            problems[problem] = has_other_unit & ~np.isnan(ratings)
     for problem, has_problem in problems.items():
         for row in np.flatnonzero(has_problem)[:1].tolist():
             location = f"device {row + 1}"

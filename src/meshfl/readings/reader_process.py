@@ -5,6 +5,7 @@ request and one reply through pipes.
 """
 
 import os
+import signal
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -111,5 +112,8 @@ def _answer_request(request: _Request) -> _Reply:
 
 
 if __name__ == "__main__":
-    _request = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Request)
-    sys.stdout.buffer.write(msgspec.msgpack.encode(_answer_request(_request)))
+    # A node that is killed sends no request, or reads no reply. Neither is an error of the child.
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    if _encoded_request := sys.stdin.buffer.read():
+        _request = msgspec.msgpack.decode(_encoded_request, type=_Request)
+        sys.stdout.buffer.write(msgspec.msgpack.encode(_answer_request(_request)))
