@@ -19,7 +19,9 @@ page, and in every frame of a log, also with outdated rows on free pages. `tests
 **Left.** If a whole frame of a log is destroyed, nothing says which page it held. Salvage then keeps a row that either
 the table or the index lists, so rows that this one commit deleted can return, and those that it changed keep their earlier value.
 The newer value exists nowhere else. A rule that trusts the index about a deleted key was rejected: after SQLite has moved keys from an intact page into the destroyed one,
-the index looks the same, and intact rows would be dropped. The node now logs "post the recent readings again" in this case. `test_a_destroyed_frame_revives_no_row` is an expected failure.
+the index looks the same, and intact rows would be dropped. The node now logs "post the recent readings again" in this case.
 
 Naming each commit's keys in a second file would find those rows, at the cost of a further write in every commit. It could only drop them, and a dropped row of readings loses its earlier,
 acknowledged readings too. In the store of states, a repair drops all votes anyway, and [rebuilds the save ledger](repair-loses-save-ledger.md), the one row whose former value gave a wrong answer.
+
+**Later.** [The counter's file names those rows](destroyed-frame-revives-rows.md), without a further write.

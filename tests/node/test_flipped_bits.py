@@ -9,6 +9,7 @@ import pytest
 from meshfl.errors import CorruptStoreError
 from meshfl.storage import pages
 from meshfl.storage.data_directory import READINGS_FILE, open_directory, open_store
+from meshfl.storage.logged_rows import MAX_LOGGED_ROW_COUNT
 from meshfl.storage.pages import PAGE_BYTES, PageImage
 from meshfl.storage.store import SqliteStore
 from meshfl.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
@@ -182,10 +183,54 @@ def test_a_destroyed_frame_asks_for_the_recent_readings(tmp_path, caplog):
         caplog.clear()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing names the frame's rows")
 def test_a_destroyed_frame_revives_no_row(tmp_path):
     for rows in list_rows_after_destroyed_frames(tmp_path):
         assert b"row/20" not in rows and rows.get(b"row/1") != b"old" * 300
+        assert len(rows) >= 38
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_destroyed_sectors_of_a_log_leave_only_current_rows(tmp_path, seed):
+    """The commits span a crash, and the checkpoints that bound the list of logged rows."""
+    generator, rows, files = random.Random(seed), {}, {}
+    for commit_count in 40, 3:
+        directory = restore_files(tmp_path / f"live-{commit_count}", files)
+        directory.mkdir(exist_ok=True)
+        with SqliteStore(directory / READINGS_FILE) as store:
+            store.start_counting_commits()
+            for _ in range(commit_count):
+                batch = {
+                    b"row/%d" % number: generator.randbytes(generator.choice([0, 200])) or None
+                    for number in generator.sample(range(600), 30)
+                }
+                store.write_batch(batch)
+                rows = apply_batch(rows, batch)
+                assert len(store._commit_counter.logged_rows) <= MAX_LOGGED_ROW_COUNT
+            files = read_files(directory)
+    for _ in range(40):
+        content = bytearray(files[LOG_NAME])
+        for offset in generator.sample(range(PAGE_BYTES, len(content), PAGE_BYTES), 2):
+            content[offset : offset + PAGE_BYTES] = b"\xff" * PAGE_BYTES
+        directory = restore_files(tmp_path / "damaged", files | {LOG_NAME: content})
+        kept_rows = read_and_write_store(directory)
+        assert kept_rows.items() <= rows.items()
+        # Two sectors overlap four pages, each with at most 19 rows.
+        assert len(kept_rows) >= len(rows) - 4 * 19
+
+
+def test_a_destroyed_frame_of_the_readings_costs_no_row(tmp_path):
+    (directory := tmp_path / "live").mkdir()
+    generator, rows = random.Random(6), {}
+    with open_store(directory / READINGS_FILE, IDENTITY) as store:
+        for _ in range(12):
+            store.write_batch(batch := draw_batch(generator))
+            rows = apply_batch(rows, batch)
+        files = read_files(directory)
+    for offset in range(LOG_HEADER_BYTES, len(files[LOG_NAME]), FRAME_BYTES):
+        content = bytearray(files[LOG_NAME])
+        content[offset : offset + FRAME_BYTES] = b"\xff" * FRAME_BYTES
+        directory = restore_files(tmp_path / "damaged", files | {LOG_NAME: content})
+        assert read_and_write_store(directory) == rows
 
 
 @pytest.mark.parametrize(

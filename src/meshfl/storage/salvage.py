@@ -2,7 +2,8 @@
 
 Rows are collected from all pages, so a damaged page costs only its own. Pages can also hold
 outdated and deleted rows, with valid checksums. Of each key, the newest row is therefore chosen,
-and it is kept only if the table or the index still lists the key.
+and it is kept only if the table or the index still lists the key. After damage to the log, a
+row must also have the checksum that logged_rows.py names for its key, if any.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
@@ -12,7 +13,9 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from meshfl.errors import StorageError
+from meshfl.storage.commit_counter import find_commit_count, read_logged_rows
 from meshfl.storage.log_damage import find_log_damage
+from meshfl.storage.logged_rows import DELETED_CHECKSUM, LoggedRows, compute_key_digest
 from meshfl.storage.pages import (
     INDEX_INTERIOR,
     INDEX_LEAF,
@@ -21,6 +24,7 @@ from meshfl.storage.pages import (
     TABLE_ROOT_PAGE,
     PageImage,
     Row,
+    compute_checksum,
 )
 from meshfl.storage.write_ahead_log import Frame, Log, read_log
 
@@ -74,6 +78,10 @@ class SalvagedRows(Mapping[bytes, bytes]):
         log, damage = read_log(path), find_log_damage(path)
         # A damaged frame may have held the only copy of a row's newest value, or of its deletion.
         self.may_be_outdated = bool(damage and not all(f.is_intact for f in damage.frames))
+        self._logged_rows: LoggedRows = {}
+        if damage and self.may_be_outdated:
+            commit_count = max(find_commit_count(frame.page) for frame in damage.frames)
+            self._logged_rows = read_logged_rows(path, commit_count)
         if damage is None:
             readable_frames = log.frames[: log.list_commit_ends()[-1]]
             variants = [_Variant(file, ((-1, frame) for frame in readable_frames))]
@@ -81,6 +89,7 @@ class SalvagedRows(Mapping[bytes, bytes]):
         else:
             variants = _build_variants(file, log, damage.frames)
             keys = self._collect_variants(variants, damage.frames)
+        keys = {key for key in keys if self._get_logged_checksum(key) != DELETED_CHECKSUM}
         self._search_keys(variants, keys)
         self._locations = {key: self._locations[key] for key in sorted(keys) if key in self}
         # A flipped bit in the index counts too.
@@ -134,8 +143,13 @@ class SalvagedRows(Mapping[bytes, bytes]):
                     for row in variant.image.search_rows(page, page_keys):
                         self._add_row(variant, page_number, row)
 
+    def _get_logged_checksum(self, key: bytes) -> int | None:
+        return self._logged_rows.get(compute_key_digest(key)) if self._logged_rows else None
+
     def _add_row(self, variant: _Variant, page_number: int, row: Row) -> _Rank:
-        rank = variant.rank_row(page_number, row)
+        rank, checksum = variant.rank_row(page_number, row), self._get_logged_checksum(row.key)
+        if checksum is not None and checksum != compute_checksum(row.key, row.value):
+            return rank
         if row.key not in self or rank > self._locations[row.key].rank:
             self._locations[row.key] = _Location(rank, variant.image, page_number, row.offset)
         return rank

@@ -26,6 +26,7 @@ from meshfl.storage.files import (
 )
 from meshfl.storage.key_counts import KEY_SUFFIX_BOUND as KEY_SUFFIX_BOUND
 from meshfl.storage.key_counts import KeyCounts, split_range
+from meshfl.storage.logged_rows import MAX_LOGGED_ROW_COUNT
 from meshfl.storage.pages import compute_checksum, is_row_intact
 from meshfl.storage.statements import (
     ARE_NEIGHBORS_INTACT,
@@ -205,7 +206,10 @@ class SqliteStore:
                     self._checkpointer.allow_log_restart()
                     return self.write_batch(batch)
                 raise
-        self._record_commit(sync_file=not self._checkpointer)
+        if self._checkpointer:
+            self._record_commit(sync_file=False)
+        else:
+            self._record_logged_commit(batch)
         try:
             self._run_checkpoint()
         except StorageError as error:
@@ -348,6 +352,19 @@ class SqliteStore:
     def _record_commit(self, *, sync_file: bool) -> None:
         if self._commit_counter:
             self._commit_counter.record_commit(sync_file=sync_file)
+
+    def _record_logged_commit(self, batch: WriteBatch) -> None:
+        if not (counter := self._commit_counter):
+            return
+        counter.record_commit(sync_file=True, logged_batch=batch)
+        if len(counter.logged_rows) > MAX_LOGGED_ROW_COUNT and not self.is_log_restart_paused:
+            # The commit is durable. SQLite also ignores an error of its automatic checkpoint.
+            with suppress(sqlite3.DatabaseError):
+                [(is_busy, frame_count, copied_count)] = self._writer.execute(
+                    "PRAGMA wal_checkpoint(PASSIVE)"
+                )
+                if not is_busy and copied_count == frame_count:
+                    counter.logged_rows.clear()
 
     def _read_previous_rows(self, batch: WriteBatch) -> WriteBatch:
         """Return the batch that reverts `batch`."""
