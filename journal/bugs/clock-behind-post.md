@@ -31,3 +31,5 @@ have the same kind of input, and need the opposite result.
   correction. Those are likelier than a late load for just the hour that a wrong clock shows.
 
 It is a limit in docs/concepts/guarantees.md, which `test_a_late_load_for_the_hour_of_a_wrong_clock_counts_as_a_correction` asserts.
+
+**Later.** [The sender's clock tells the two apart](late-load-under-slow-clock.md).

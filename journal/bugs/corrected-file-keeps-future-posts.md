@@ -25,4 +25,6 @@ load for just its own hour now falls under [the limit for wrong clocks](clock-be
 of a slow clock after one poll during a rewrite.
 
 **Tests.** `test_a_corrected_history_file_sets_future_posts_aside`, `test_future_posts_without_a_gap_are_set_aside`,
-`test_a_slow_clock_is_not_taken_for_a_corrected_file`, `test_a_corrected_file_is_remembered_after_it_regains_its_end`, whose case without a post is a strict expected failure.
+`test_a_slow_clock_is_not_taken_for_a_corrected_file`, `test_a_corrected_file_is_remembered_after_it_regains_its_end`.
+
+**Later.** [The correction is remembered](corrected-file-regains-its-end.md).

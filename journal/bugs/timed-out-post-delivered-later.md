@@ -12,4 +12,6 @@ sequence number, which such a client would have to supply.
 
 **Test.** `test_a_post_that_timed_out_is_not_delivered_later`.
 
-The posts 500, 5, 500 are the same bytes in both cases, and ignoring a repeated body would discard an acknowledged correction back to 500. `test_a_late_resend_undoes_no_correction` is an expected failure.
+The posts 500, 5, 500 are the same bytes in both cases, and ignoring a repeated body would discard an acknowledged correction back to 500.
+
+**Later.** [The node refuses such posts](late-resend-undoes-correction.md).

@@ -1,15 +1,122 @@
 """A post that a client or a proxy sends again after a later one."""
 
+import asyncio
+import json
+import math
+import signal
+from contextlib import closing
+from datetime import timedelta
+from http.client import HTTPConnection
+
 import pytest
 
+from meshfl.client.node import MAX_SEQUENCE, SEQUENCE_HEADER
+from meshfl.client.schema import Reading
+from meshfl.errors import InputError
+from meshfl.node.storage import reading_writer
+from meshfl.readings.post_order import OutdatedPostError
 from tests.node.test_reading_writer import FIRST_TIMESTAMP, ReadingNode, run_async
+from tests.support.process_fleet import ProcessFleet
+from tests.support.waiting import TIMEOUT_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+@pytest.mark.parametrize("loads_kw", [(500, 5), (500, math.nan), (math.nan, 5)], ids=str)
+@pytest.mark.parametrize("has_restarts", [False, True])
 @run_async
-async def test_a_late_resend_undoes_no_correction(tmp_path):
+async def test_a_late_resend_undoes_no_correction(tmp_path, loads_kw, has_restarts):
+    async def post_load(node, sequence):
+        await node.post_readings(1, [FIRST_TIMESTAMP], [loads_kw[sequence - 1]], sequence=sequence)
+
+    async def resend_load(node):
+        with pytest.raises(OutdatedPostError, match="correction with number 2"):
+            await post_load(node, 1)
+        expected_kw = [load_kw for load_kw in (1, loads_kw[1]) if not math.isnan(load_kw)]
+        assert node.log.read_readings(1)["load_kw"].tolist() == expected_kw
+
     async with ReadingNode(tmp_path / "store") as node:
-        for load_kw in 500, 5, 500:
-            await node.post_readings(1, [FIRST_TIMESTAMP], [load_kw])
-        newest_kw = node.buffer.get_window(1).values[-1]
-    assert newest_kw == 5
+        await node.post_readings(1, [FIRST_TIMESTAMP - 900, FIRST_TIMESTAMP], [1, 1])
+        await post_load(node, 1)
+        if not has_restarts:
+            await post_load(node, 2)
+            await resend_load(node)
+            return
+    for send_post in (lambda node: post_load(node, 2), resend_load):
+        async with ReadingNode(tmp_path / "store") as node:
+            await send_post(node)
+
+
+@run_async
+async def test_only_a_correction_refuses_lower_numbers_and_only_for_its_device(tmp_path):
+    async with ReadingNode(tmp_path / "store") as node:
+        for sequence, offset_seconds in (9, 0), (8, 900), (7, 0), (7, 0):
+            await node.post_readings(1, [FIRST_TIMESTAMP + offset_seconds], [1], sequence=sequence)
+        with pytest.raises(OutdatedPostError):
+            await node.post_readings([0, 1], [FIRST_TIMESTAMP] * 2, [2, 2], sequence=6)
+        assert not node.log.has_readings(0)
+        await node.post_readings(0, [FIRST_TIMESTAMP], [3], sequence=6)
+        await node.post_readings(1, [FIRST_TIMESTAMP], [4])
+        assert node.log.read_readings(1)["load_kw"].tolist() == [4, 1]
+
+
+@run_async
+async def test_a_post_is_not_stored_if_its_client_leaves_during_a_compaction(tmp_path, monkeypatch):
+    async with ReadingNode(tmp_path / "store") as node:
+        monkeypatch.setattr(reading_writer, "MAX_BACKLOG_READINGS", -math.inf)
+        is_closed = asyncio.Event()
+        monkeypatch.setattr(node.writer, "wait_for_compaction", is_closed.wait)
+        asyncio.get_running_loop().call_later(0.01, is_closed.set)
+        with pytest.raises(InputError, match="closed the connection"):
+            await node.post_readings(
+                1, [FIRST_TIMESTAMP], [500], is_connected=lambda: not is_closed.is_set()
+            )
+        assert not node.log.has_readings(1)
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    with closing(ProcessFleet(tmp_path_factory.mktemp("late-posts"), 3, 1)) as fleet:
+        fleet.start_all()
+        yield fleet
+
+
+def send_next_reading(fleet, device, headers):
+    """Return the connection, whose response is unread, and the forecast before the post."""
+    forecast = fleet.get_client(0).get_forecast(device.device_id)
+    body = [{"timestamp": forecast.timestamps[0].isoformat(), "load_kw": forecast.load_kw[0]}]
+    address = fleet.get_entry(0).api_url.removeprefix("http://")
+    connection = HTTPConnection(address, timeout=TIMEOUT_SECONDS)
+    if headers is None:
+        fleet.processes[0].send_signal(signal.SIGSTOP)
+    path = f"/v1/devices/{device.device_id}/readings"
+    connection.request("POST", path, json.dumps(body), headers or {})
+    return connection, forecast
+
+
+def test_a_node_stores_no_post_that_arrives_with_the_close_of_its_connection(fleet):
+    client = fleet.get_client(0)
+    device = client.list_devices()[0]
+    connection, forecast = send_next_reading(fleet, device, None)
+    connection.close()
+    fleet.processes[0].send_signal(signal.SIGCONT)
+    client.post_readings(device.device_id, [Reading(forecast.origin - timedelta(days=1), None)])
+    assert client.get_forecast(device.device_id).origin == forecast.origin
+
+
+def test_a_node_refuses_an_outdated_number_and_the_client_overtakes_a_high_one(fleet):
+    client = fleet.get_client(0)
+    device = client.list_devices()[1]
+
+    def post_with_number(sequence):
+        connection, forecast = send_next_reading(fleet, device, {SEQUENCE_HEADER: str(sequence)})
+        with closing(connection):
+            return connection.getresponse().status, forecast
+
+    status, forecast = post_with_number(1)
+    assert status == 200
+    client.post_readings(device.device_id, [Reading(forecast.timestamps[0], None)])
+    assert post_with_number(1)[0] == 409
+    assert client.get_forecast(device.device_id).origin == forecast.origin
+    assert [post_with_number(text)[0] for text in ("-1", "1.5", MAX_SEQUENCE + 1)] == [400] * 3
+    assert post_with_number(MAX_SEQUENCE)[0] == 200
+    client.post_readings(device.device_id, [Reading(forecast.timestamps[0], None)])
+    assert client.get_forecast(device.device_id).origin == forecast.origin

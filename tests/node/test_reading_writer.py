@@ -17,7 +17,7 @@ from numpy.testing import assert_array_equal
 from meshfl.errors import StorageError
 from meshfl.node.storage import reading_writer
 from meshfl.node.storage.reading_migration import migrate_readings
-from meshfl.node.storage.reading_writer import ReadingWriter
+from meshfl.node.storage.reading_writer import ReadingWriter, Sender
 from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
 from meshfl.readings.log import ReadingLog
 from meshfl.readings.posted import StepTotals, build_entries
@@ -72,8 +72,9 @@ class ReadingNode:
         self.errors = []
         self.writer = ReadingWriter(self._store_writer, self.log, self.buffer, self.errors.append)
 
-    async def post_readings(self, devices, timestamps, loads):
-        return await self.writer.append_entries(build_entries(devices, timestamps, loads))
+    async def post_readings(self, devices, timestamps, loads, **sender_fields):
+        entries = build_entries(devices, timestamps, loads)
+        return await self.writer.append_entries(entries, Sender(**sender_fields))
 
     async def __aenter__(self):
         return self
@@ -351,10 +352,26 @@ async def test_a_concurrent_backfill_after_a_correction_hides_no_reading(tmp_pat
 
 
 @run_async
+async def test_a_late_load_under_a_clock_behind_the_sender_hides_no_reading(tmp_path, monkeypatch):
+    now = end = START + 4 * DAY
+    monkeypatch.setattr("time.time", lambda: now)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, range(START, end + 1, 900), np.ones(385))
+        now = START + DAY
+        await node.post_readings(1, [now], [2], clock_time=end)
+        assert (get_newest_timestamp(node), node.buffer.outlying_posts) == (end, {})
+    async with ReadingNode(tmp_path / "store") as node:
+        assert node.buffer.get_window(1).values.tolist() == [1] * 96 + [2] + [1] * 288
+        # Both clocks were ahead after all.
+        await node.post_readings(1, [now], [3], clock_time=now + 5)
+        assert get_newest_timestamp(node) == now
+
+
+@run_async
 async def test_a_late_load_for_the_hour_of_a_wrong_clock_counts_as_a_correction(
     tmp_path, monkeypatch
 ):
-    """A documented limit: the later readings are reported, and return with the clock."""
+    """Without the sender's clock, the later readings are reported, and return with the clock."""
     now = end = START + 4 * DAY
     monkeypatch.setattr("time.time", lambda: now)
     async with ReadingNode(tmp_path / "store") as node:
@@ -494,7 +511,7 @@ KNOWN_ISSUE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("has_new_post", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("has_new_post", [True, False])
 @run_async
 async def test_a_corrected_file_is_remembered_after_it_regains_its_end(
     tmp_path, monkeypatch, has_new_post
@@ -527,6 +544,8 @@ async def test_a_file_that_grows_under_a_slow_clock_hides_no_post(tmp_path, monk
         node.buffer.replace_histories({"0": grown})
         now = FIRST_TIMESTAMP + 3600
         await node.post_readings(1, [FIRST_TIMESTAMP - DAY], [1])
+        assert get_newest_timestamp(node, 0) == FIRST_TIMESTAMP + DAY
+    async with ReadingNode(tmp_path / "store") as node:
         assert get_newest_timestamp(node, 0) == FIRST_TIMESTAMP + DAY
 
 

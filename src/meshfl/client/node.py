@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import closing, nullcontext, suppress
 from copy import copy
 from datetime import datetime
+from email.utils import formatdate
 from functools import lru_cache
 from http import HTTPStatus
 from http.client import HTTPException
@@ -67,6 +68,8 @@ ABSENT_DEVICES_PATH = "/v1/fleet/absent-devices"
 ADJACENT_REGIONS_PATH = "/v1/fleet/adjacent-regions"
 # With this query parameter, a gateway forwards a request under these paths to another region.
 ROUTE_PARAMETER = "via"
+# A node refuses a post of readings whose number in this header precedes that of a correction.
+SEQUENCE_HEADER, MAX_SEQUENCE = "Meshfl-Sequence", 2**63 - 1
 # A version number has at most one row per cluster, so a full page spans several numbers.
 _VERSION_PAGE_SIZE = 2 * MAX_CLUSTER_COUNT
 FORWARDED_PATHS = (
@@ -82,6 +85,7 @@ FORWARDED_PATHS = (
 Body = TypeVar("Body")
 # msgspec prepares a type at its first use, and 0.19 can crash if another thread decodes meanwhile.
 _DECODE_LOCK = threading.Lock()
+_SEQUENCE_LOCK = threading.Lock()
 
 
 class NodeError(MeshflError):
@@ -230,6 +234,7 @@ class NodeClient:
         self._forwarding_slots: threading.Semaphore | None = None
         self._headers = build_headers(token)
         self._write_token_file = write_token_file
+        self._last_sequence = 0
         self._tls_context = None
         if self._parts.scheme == "https":
             self._tls_context = load_tls_context(Path(ca_file) if ca_file else None)
@@ -383,7 +388,8 @@ class NodeClient:
     def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
         """Return the body of a 2xx response. Follows no redirect and uses no proxy.
 
-        Repeats the request after a 503 response with `Retry-After`, and while it is forwarded.
+        Repeats the request after a 503 response with `Retry-After`, while it is forwarded, and if a
+        correction has overtaken it.
         """
         if not self.route:
             return self._repeat_request(method, path, body)
@@ -412,6 +418,9 @@ class NodeClient:
     def _attempt_request(self, method: str, path: str, body: bytes | None) -> bytes | None:
         """Return None if the gateway, which limits that time, still waits for another node."""
         headers = self._select_headers(method, path)
+        if method == "POST" and path.endswith("/readings"):
+            sequence, date = str(self._advance_sequence()), formatdate(usegmt=True)
+            headers = headers | {SEQUENCE_HEADER: sequence, "Date": date}
         connection = self._create_connection()
         try:
             with closing(connection):
@@ -435,7 +444,18 @@ class NodeClient:
         )
         if response.status == HTTPStatus.SERVICE_UNAVAILABLE and retry_after.isdecimal():
             raise NodeOverloadError(self.url, cause, float(retry_after))
+        min_sequence = response.getheader(SEQUENCE_HEADER, "")
+        if response.status == HTTPStatus.CONFLICT and min_sequence.isdecimal():
+            self._advance_sequence(int(min_sequence))
+            raise NodeOverloadError(self.url, cause, 0)
         raise NodeError(self.url, cause, response.status)
+
+    def _advance_sequence(self, min_sequence: int = 0) -> int:
+        """Follow the Unix time in microseconds, so that the numbers also rise across processes."""
+        with _SEQUENCE_LOCK:
+            sequence = max(time.time_ns() // 1000, self._last_sequence + 1, min_sequence)
+            self._last_sequence = min(sequence, MAX_SEQUENCE)
+            return self._last_sequence
 
     def _download_model(self, path: str, model_hash: str) -> bytes:
         model = self.send_request("GET", path)

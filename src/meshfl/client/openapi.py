@@ -10,7 +10,7 @@ import msgspec
 
 from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.client import certificates, enrollments, schema, weather
-from meshfl.client.node import FORWARDED_PATHS, ROUTE_PARAMETER
+from meshfl.client.node import FORWARDED_PATHS, MAX_SEQUENCE, ROUTE_PARAMETER, SEQUENCE_HEADER
 from meshfl.inspection.wire.messages import MAX_ROUTE_LENGTH
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
@@ -32,6 +32,7 @@ class Operation:
     query: tuple[str, ...] = ()
     # An operation with a request body is a POST.
     request: object = None
+    headers: tuple[str, ...] = ()
 
     def list_query_names(self) -> tuple[str, ...]:
         return self.query + (ROUTE_PARAMETER,) * self.path.startswith(FORWARDED_PATHS)
@@ -68,8 +69,19 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
         "Add committed versions that this node does not know to be saved",
         {"type": "boolean", "default": False},
     ),
+    SEQUENCE_HEADER: (
+        "A number that rises with each request of the sender, such as Unix microseconds",
+        {"type": "integer", "minimum": 0, "maximum": MAX_SEQUENCE},
+    ),
+    "Date": (
+        "The sender's clock, by which a node notices that its own is behind",
+        {"type": "string"},
+    ),
 }
 UNKNOWN_DEVICE = {404: "The device is not on this node"}
+READING_ERRORS = UNKNOWN_DEVICE | {
+    409: f"A correction has a higher {SEQUENCE_HEADER}, which the response's header states"
+}
 MESH_QUERY_ERRORS = {503: "No device of the node runs, or the witnesses did not answer in time"}
 LOOKUP_ERRORS = {502: "The result is malformed", 503: "No device of the node runs"}
 FORWARDING_STATUSES = {
@@ -154,16 +166,18 @@ OPERATIONS = (
         "/v1/devices/{id}/readings",
         "Store readings durably on their device; a repeated timestamp is a correction",
         schema.ReadingReceipt,
-        UNKNOWN_DEVICE,
+        READING_ERRORS,
         request=list[schema.Reading],
+        headers=(SEQUENCE_HEADER, "Date"),
     ),
     Operation(
         "postNodeReadings",
         "/v1/readings",
         "Store readings of any of this node's devices, all or none, with one commit",
         schema.ReadingReceipt,
-        UNKNOWN_DEVICE,
+        READING_ERRORS,
         request=list[schema.DeviceReading],
+        headers=(SEQUENCE_HEADER, "Date"),
     ),
     Operation(
         "getServedModel",
@@ -299,6 +313,7 @@ def build_path_item(operation: Operation, components: dict[str, Any]) -> dict[st
     for status, description in sorted(errors.items()):
         responses[str(status)] = {"description": description, "content": error_content}
     parameters = [build_parameter(name, "path") for name in re.findall(r"{(\w+)}", operation.path)]
+    parameters += [build_parameter(name, "header") for name in operation.headers]
     item = {
         "operationId": operation.operation_id,
         "summary": operation.summary,

@@ -5,6 +5,8 @@ c<slot><start>       chunk: one device's readings from `start` up to its next ch
 readings/clock       a Unix time that the node's clock had not passed at any write
 readings/clock<slot> a ClockCorrection of one device
 readings/ahead<slot> the Unix end time of the history that admitted a future reading; 0 if replaced
+readings/cut<slot>   that end, if the history was corrected while it lay in the future; else 0
+readings/order<slot> the sender's sequence number of the last post that may be a correction
 
 Rows name a device by its *slot*, which belongs to its identifier (node.storage.reading_owners). A
 parameter `device` is a device index.
@@ -48,6 +50,8 @@ _JOURNAL_KEY = struct.Struct(">cQ")
 _CHUNK_KEY = struct.Struct(">cIQ")
 _CLOCK_KEY = b"readings/clock"
 _ADMISSION_KEY = b"readings/ahead"
+_CORRECTED_END_KEY = b"readings/cut"
+_SEQUENCE_KEY = b"readings/order"
 _CORRECTION_FORMAT = struct.Struct(">QQ")
 _COUNT_BYTES = 2
 # About 2 MB. Scans grow to this size, since the store counts all chunks of the slot for each.
@@ -94,6 +98,9 @@ class ReadingLog:
         self._admitting_history_ends: dict[int, int] = {}
         for prefix in (_CLOCK_KEY, _ADMISSION_KEY):
             self.add_clock_rows(dict(store.scan_prefix(prefix)) if store else {})
+        # By slot. Both change before their rows are durable.
+        self._corrected_history_ends = _read_slot_numbers(store, _CORRECTED_END_KEY)
+        self._correction_sequences = _read_slot_numbers(store, _SEQUENCE_KEY)
         # The journal rows whose entries were added and which are not deleted yet.
         self.journal_sequences = range(0)
         if rows := store.scan_prefix(b"j") if store else []:
@@ -134,6 +141,22 @@ class ReadingLog:
     def build_admission_row(self, device: int, history_end: int) -> dict[bytes, bytes]:
         """Record that a history which ends at `history_end` has admitted a future reading."""
         return {_ADMISSION_KEY + self._get_slot(device).to_bytes(4): history_end.to_bytes(8)}
+
+    def get_corrected_history_end(self, device: int) -> int:
+        return self._corrected_history_ends.get(self._get_slot(device), 0)
+
+    def record_corrected_history_end(self, device: int, history_end: int) -> dict[bytes, bytes]:
+        """Apply `history_end` at once, and return its row."""
+        self._corrected_history_ends[slot := self._get_slot(device)] = history_end
+        return {_CORRECTED_END_KEY + slot.to_bytes(4): history_end.to_bytes(8)}
+
+    def get_correction_sequence(self, device: int) -> int:
+        return self._correction_sequences.get(self._get_slot(device), 0)
+
+    def record_correction_sequence(self, device: int, sequence: int) -> dict[bytes, bytes]:
+        """Apply `sequence` at once, and return its row."""
+        self._correction_sequences[slot := self._get_slot(device)] = sequence
+        return {_SEQUENCE_KEY + slot.to_bytes(4): sequence.to_bytes(8)}
 
     def add_clock_rows(self, rows: dict[bytes, bytes]) -> None:
         """Apply durable rows of build_clock_row, build_correction_row and build_admission_row."""
@@ -268,6 +291,11 @@ class ReadingLog:
             for key, value in rows:
                 yield _CHUNK_KEY.unpack(key)[2], decode_chunk(value)
             stop_key, row_count = rows[-1][0], min(3 * row_count, _MAX_SCAN_CHUNK_COUNT)
+
+
+def _read_slot_numbers(store: RowReader | None, prefix: bytes) -> dict[int, int]:
+    rows = store.scan_prefix(prefix) if store else []
+    return {int.from_bytes(key.removeprefix(prefix)): int.from_bytes(value) for key, value in rows}
 
 
 def build_journal_key(sequence: int) -> bytes:

@@ -2,9 +2,9 @@
 
 A logged reading lies in the future if the clock was set back, or if a history file that ended in
 the future admitted it. Either that clock or file has been corrected, or the clock is wrong now. Two
-facts each show a correction: the device posts a new, current load while no file ends in the future,
-or its readings jump from the past to the future. Each device decides by its own readings, so that
-no post hides those of another.
+facts each show a correction: the device posts a new, current load while neither a file's end nor
+the sender's clock lies in the future, or its readings jump from the past to the future. Each device
+decides by its own readings, so that no post hides those of another.
 """
 
 from collections.abc import Callable
@@ -64,7 +64,9 @@ def find_logged_range(
     gap_start_us = now_us
     if not is_set_back:
         # Release 0.4 stored 0 for a file that it knew to be corrected.
-        is_same_file = 0 < log.get_admitting_history_end(device) <= history_end
+        admitting_end = log.get_admitting_history_end(device)
+        is_corrected = admitting_end == log.get_corrected_history_end(device)
+        is_same_file = 0 < admitting_end <= history_end and not is_corrected
         if is_same_file or accepted == usable or not has_reading(usable.stop, accepted.stop):
             return accepted
         # A former file may have admitted those readings. Earlier ones show only a sender's skew.
@@ -76,14 +78,35 @@ def find_logged_range(
     return accepted
 
 
+def record_history_end(
+    log: ReadingLog, device: int, history_end: int, now: float
+) -> dict[bytes, bytes]:
+    """Record whether the history that admitted future readings is corrected. Return new rows.
+
+    A corrected file regains its former end only as the clock reaches it. One that was merely read
+    during a rewrite ends in the future again.
+    """
+    admitting_end, limit = log.get_admitting_history_end(device), now + MAX_CLOCK_SKEW_SECONDS
+    if history_end <= limit and admitting_end <= limit:
+        return {}
+    corrected_end = 0 if history_end > limit else admitting_end
+    if corrected_end == log.get_corrected_history_end(device):
+        return {}
+    return log.record_corrected_history_end(device, corrected_end)
+
+
 def build_clock_rows(
     log: ReadingLog,
     entries: Entries,
     get_history_end: Callable[[int], int],
     step_seconds: int,
     now: float,
+    sender_time: float | None = None,
 ) -> dict[bytes, bytes]:
-    """Return the rows on the clock and the history files to store with `entries` at `now`."""
+    """Return the rows on the clock and the history files to store with `entries` at `now`.
+
+    `sender_time` is the Unix time of the sender's clock, if its request states it.
+    """
     rows = build_clock_row(now) if now > log.clock_bound else {}
     is_set_back = now < log.clock_bound - CLOCK_BOUND_SECONDS
     limit = now + MAX_CLOCK_SKEW_SECONDS
@@ -91,6 +114,8 @@ def build_clock_rows(
         int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
         int(limit * MICROSECONDS_PER_SECOND) + 1,
     )
+    # Otherwise, a load for the hour of the node's clock is a late one.
+    may_be_right = now >= MIN_PLAUSIBLE_TIMESTAMP and (sender_time is None or sender_time <= limit)
     is_load = ~np.isnan(entries["load_kw"])
     loads = entries if is_load.all() else entries[is_load]
     for device, records in split_entries(loads):
@@ -105,7 +130,7 @@ def build_clock_rows(
             continue
         readings = np.frombuffer(records, READING_TYPE)
         newest_us = int(readings["timestamp_us"].max())
-        if now >= MIN_PLAUSIBLE_TIMESTAMP and _follows_clock(log, device, readings, current, now):
+        if may_be_right and _follows_clock(log, device, readings, current, now):
             rows |= log.build_correction_row(device, newest_us, current.stop)
         elif correction:
             rows |= log.build_correction_row(device, newest_us, MAX_TIMESTAMP_US)

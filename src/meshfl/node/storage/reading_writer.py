@@ -5,12 +5,14 @@ import math
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
-from meshfl.errors import CorruptStoreError, StorageError
+from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.node.event_loop import yield_until_idle
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.log import MAX_ROW_ENTRIES, Entries, ReadingLog, build_journal_key
 from meshfl.readings.post_dates import build_clock_rows
+from meshfl.readings.post_order import PostOrder
 from meshfl.storage.store_writer import StoreWriter
 
 # A compaction rewrites one chunk per device. It starts at this many pending readings per device,
@@ -30,6 +32,19 @@ SLICE_SECONDS = 0.004
 MAX_UPDATE_SECONDS = 1.0
 
 
+class Sender(NamedTuple):
+    """What a request tells about its client."""
+
+    # It rises with each request of the client.
+    sequence: int | None = None
+    # The Unix time of the client's clock.
+    clock_time: float | None = None
+    is_connected: Callable[[], bool] = lambda: True
+
+
+UNKNOWN_SENDER = Sender()
+
+
 class ReadingWriter:
     def __init__(
         self,
@@ -40,11 +55,13 @@ class ReadingWriter:
     ) -> None:
         self.accepted_count = 0
         self._writer, self._log, self._buffer, self._fail_node = writer, log, buffer, fail_node
+        self._post_order = PostOrder(log, buffer.get_newest_post_us)
+        buffer.store_rows = writer.submit_required_batch
         self._next_sequence = log.journal_sequences.stop
         self._background_update: asyncio.Task[None] | None = None
         self._compaction: asyncio.Task[None] | None = None
 
-    async def append_entries(self, entries: Entries) -> list[int]:
+    async def append_entries(self, entries: Entries, sender: Sender = UNKNOWN_SENDER) -> list[int]:
         """Store all `entries` with one commit and then use them, or raise and store none.
 
         Return the indexes of those that are stored, but set aside for their dates.
@@ -53,7 +70,7 @@ class ReadingWriter:
         outlying_indexes = self._buffer.check_entries(entries, now)
         if len(entries):
             # Durable entries must reach the windows even if the request is cancelled.
-            await asyncio.shield(self._store_entries(entries, now))
+            await asyncio.shield(self._store_entries(entries, now, sender))
         self.accepted_count += len(entries)
         return outlying_indexes
 
@@ -61,14 +78,19 @@ class ReadingWriter:
         if self._compaction:
             await asyncio.wait([self._compaction])
 
-    async def _store_entries(self, entries: Entries, now: float) -> None:
+    async def _store_entries(self, entries: Entries, now: float, sender: Sender) -> None:
         if self._count_excess_readings() > MAX_BACKLOG_READINGS:
             await self.wait_for_compaction()
+        # Nothing is awaited between these checks and the submission, so no post can overtake.
+        if not sender.is_connected():
+            # The client has given up, and may since have repeated and corrected this post.
+            raise InputError("the client closed the connection, so nothing was stored")
+        buffer = self._buffer
         clock_rows = build_clock_rows(
-            self._log, entries, self._buffer.get_history_end, self._buffer.step_seconds, now
+            self._log, entries, buffer.get_history_end, buffer.step_seconds, now, sender.clock_time
         )
+        rows = clock_rows | self._post_order.admit_post(entries, sender.sequence)
         journal_entries = self._log.build_journal_entries(entries)
-        rows = dict(clock_rows)
         for start in range(0, len(entries), MAX_ROW_ENTRIES):
             row_entries = journal_entries[start : start + MAX_ROW_ENTRIES]
             rows[build_journal_key(self._next_sequence)] = row_entries.tobytes()

@@ -1,0 +1,56 @@
+"""Refuses a post that its sender numbered before a stored correction for one of its devices.
+
+For example, post 1 has a wrong load, post 2 corrects it, and a proxy then sends post 1 again. A
+refusal has no effect, so a sender that still waits repeats its post with a higher number.
+"""
+
+from collections.abc import Callable
+
+from meshfl.errors import MeshflError
+from meshfl.readings.log import READING_FORMAT, Entries, ReadingLog, split_entries
+from meshfl.readings.posted import MAX_TIMESTAMP_US
+
+
+class OutdatedPostError(MeshflError):
+    def __init__(self, sequence: int, min_sequence: int) -> None:
+        super().__init__(
+            f"the post has sequence number {sequence}, and could undo the correction with number "
+            f"{min_sequence}; nothing was stored; if it is current, send it with a higher number"
+        )
+        self.min_sequence = min_sequence
+
+
+class PostOrder:
+    """Only a post that does not follow a device's earlier timestamps stores its number."""
+
+    def __init__(self, log: ReadingLog, get_newest_us: Callable[[int], int]) -> None:
+        """`get_newest_us` bounds the timestamps of a device's logged readings."""
+        self._log, self._get_newest_us = log, get_newest_us
+        # By device, a bound on the timestamps that it has posted, including withdrawn ones.
+        self._newest_us: dict[int, int] = {}
+
+    def admit_post(self, entries: Entries, sequence: int | None) -> dict[bytes, bytes]:
+        """Return the rows to store with `entries`, or raise OutdatedPostError."""
+        log = self._log
+        ranges = [
+            (device, *_find_time_range(records)) for device, records in split_entries(entries)
+        ]
+        min_sequence = max(log.get_correction_sequence(device) for device, _, _ in ranges)
+        if sequence is not None and sequence < min_sequence:
+            raise OutdatedPostError(sequence, min_sequence)
+        rows: dict[bytes, bytes] = {}
+        for device, first_us, last_us in ranges:
+            newest_us = earlier_us = self._newest_us.get(device, -1)
+            if newest_us < 0:
+                newest_us = earlier_us = self._get_newest_us(device)
+                if log.get_correction_sequence(device):
+                    # Before the node's start, that correction may have withdrawn a later reading.
+                    earlier_us = MAX_TIMESTAMP_US
+            if sequence is not None and first_us <= earlier_us:
+                rows |= log.record_correction_sequence(device, sequence)
+            self._newest_us[device] = max(newest_us, last_us)
+        return rows
+
+
+def _find_time_range(records: bytes) -> tuple[int, int]:
+    return min(READING_FORMAT.iter_unpack(records))[0], max(READING_FORMAT.iter_unpack(records))[0]
