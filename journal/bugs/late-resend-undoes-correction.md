@@ -1,6 +1,6 @@
 # A late post of a plain HTTP client, or of a proxy, undid a correction
 
-**Found by** a review of [the fix for `NodeClient`](timed-out-post-delivered-later.md). The script `timed_out_post_undoes_correction` shows it again if `urllib` sends its posts.
+**Found by** a review of [the fix for `NodeClient`](timed-out-post-delivered-later.md). A real node stored 10 of 10 posts whose headers had arrived, and whose body came together with the close of the connection. It now stores none. If the headers were late too, the server already dropped the post.
 
 **Cause.** The node stored posts in their order of arrival. A kernel delivers a post after its client has timed out and closed the socket, and a proxy can send one twice.
 A post that waited for a compaction could be overtaken inside the node too.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import os
 import signal
 from contextlib import closing
 from datetime import timedelta
@@ -79,23 +80,26 @@ def fleet(tmp_path_factory):
         yield fleet
 
 
-def send_next_reading(fleet, device, headers):
-    """Return the connection, whose response is unread, and the forecast before the post."""
+def start_next_post(fleet, device, headers):
+    """Send only the headers. Return the connection, the body, and the forecast before the post."""
     forecast = fleet.get_client(0).get_forecast(device.device_id)
-    body = [{"timestamp": forecast.timestamps[0].isoformat(), "load_kw": forecast.load_kw[0]}]
-    address = fleet.get_entry(0).api_url.removeprefix("http://")
+    reading = {"timestamp": forecast.timestamps[0].isoformat(), "load_kw": forecast.load_kw[0]}
+    address, body = fleet.get_entry(0).api_url.removeprefix("http://"), json.dumps([reading])
     connection = HTTPConnection(address, timeout=TIMEOUT_SECONDS)
-    if headers is None:
-        fleet.processes[0].send_signal(signal.SIGSTOP)
     path = f"/v1/devices/{device.device_id}/readings"
-    connection.request("POST", path, json.dumps(body), headers or {})
-    return connection, forecast
+    connection.request("POST", path, headers=headers | {"Content-Length": str(len(body))})
+    return connection, body.encode(), forecast
 
 
 def test_a_node_stores_no_post_that_arrives_with_the_close_of_its_connection(fleet):
     client = fleet.get_client(0)
     device = client.list_devices()[0]
-    connection, forecast = send_next_reading(fleet, device, None)
+    connection, body, forecast = start_next_post(fleet, device, {})
+    # After this later request, the first one's handler awaits its body.
+    client.post_readings(device.device_id, [])
+    fleet.processes[0].send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, fleet.processes[0].pid, os.WSTOPPED)
+    connection.send(body)
     connection.close()
     fleet.processes[0].send_signal(signal.SIGCONT)
     client.post_readings(device.device_id, [Reading(forecast.origin - timedelta(days=1), None)])
@@ -107,8 +111,10 @@ def test_a_node_refuses_an_outdated_number_and_the_client_overtakes_a_high_one(f
     device = client.list_devices()[1]
 
     def post_with_number(sequence):
-        connection, forecast = send_next_reading(fleet, device, {SEQUENCE_HEADER: str(sequence)})
+        headers = {SEQUENCE_HEADER: str(sequence)}
+        connection, body, forecast = start_next_post(fleet, device, headers)
         with closing(connection):
+            connection.send(body)
             return connection.getresponse().status, forecast
 
     status, forecast = post_with_number(1)
