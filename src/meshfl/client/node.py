@@ -10,8 +10,8 @@ import time
 from collections.abc import Iterable, Mapping
 from contextlib import closing, nullcontext, suppress
 from copy import copy
-from datetime import datetime
-from email.utils import formatdate
+from datetime import UTC, datetime
+from email.utils import format_datetime
 from functools import lru_cache
 from http import HTTPStatus
 from http.client import HTTPException
@@ -419,7 +419,10 @@ class NodeClient:
         """Return None if the gateway, which limits that time, still waits for another node."""
         headers = self._select_headers(method, path)
         if method == "POST" and path.endswith("/readings"):
-            sequence, date = str(self._advance_sequence()), formatdate(usegmt=True)
+            now = datetime.now(UTC)
+            # With Unix microseconds, the numbers also rise from one process to the next.
+            sequence = str(self._advance_sequence(int(now.timestamp() * 1e6)))
+            date = format_datetime(now, usegmt=True)
             headers = headers | {SEQUENCE_HEADER: sequence, "Date": date}
         connection = self._create_connection()
         try:
@@ -450,11 +453,9 @@ class NodeClient:
             raise NodeOverloadError(self.url, cause, 0)
         raise NodeError(self.url, cause, response.status)
 
-    def _advance_sequence(self, min_sequence: int = 0) -> int:
-        """Follow the Unix time in microseconds, so that the numbers also rise across processes."""
+    def _advance_sequence(self, min_sequence: int) -> int:
         with _SEQUENCE_LOCK:
-            sequence = max(time.time_ns() // 1000, self._last_sequence + 1, min_sequence)
-            self._last_sequence = min(sequence, MAX_SEQUENCE)
+            self._last_sequence = min(max(self._last_sequence + 1, min_sequence), MAX_SEQUENCE)
             return self._last_sequence
 
     def _download_model(self, path: str, model_hash: str) -> bytes:
