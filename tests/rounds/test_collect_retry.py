@@ -63,6 +63,18 @@ def test_a_cluster_that_has_lost_its_majority_causes_one_retry():
     assert count_collect_waves(entries) == 4
 
 
+def test_on_radio_a_cluster_whose_majority_the_census_lacked_causes_no_retry():
+    with start_simulation(FLEET, "wisun-150") as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        stop_smallest_cluster(simulation)
+        # Its successor starts with a census.
+        set_running(simulation, list_roots(simulation), False)
+        start, number = len(simulation.entries), get_newest_epoch(simulation).number
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number > number, 1200)
+    assert count_collect_waves(simulation.entries[start:]) == 1
+
+
 def test_neither_the_start_nor_a_retry_lengthens_the_write_timeout():
     with start_simulation(LightFleet(120, 4, 3, round_interval_seconds=12)) as simulation:
         run_to_round(simulation, 6)

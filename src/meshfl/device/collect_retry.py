@@ -2,14 +2,17 @@
 
 - A relay died with a cluster's sum. Each sum is sent once, so its orphans do not send theirs again
   in the same wave. Members keep their update for the epoch, so a repeated wave needs no training.
+  A device that the preceding census lacked too is absent, and has lost no sum.
 - A fleet's first survey timed out, and fewer signatures are pending than in any earlier attempt.
 - A wave timed out while trials of new settings were running, whose failure could refuse them.
 """
 
 import math
 
+from pyroaring import AbstractBitMap
+
 from meshfl.consensus.majority import count_required_members
-from meshfl.consensus.quorum import Tally
+from meshfl.consensus.quorum import NO_DEVICES, Tally
 from meshfl.protocol.answers import CollectAnswer, get_survey
 from meshfl.protocol.policy import SettingValues, compute_trial_timeout
 from meshfl.protocol.records import Epoch
@@ -36,10 +39,15 @@ class CollectRetry:
         self._retry_count = 0
         # The indexes of the clusters that had their majority in the previous collect wave.
         self._complete_indexes: set[int] = set()
+        # The voters that the newest census lacked, until the next collect wave.
+        self._absent_voters: AbstractBitMap = NO_DEVICES
         self._min_pending_count = math.inf
         # The head's hash and the settings of the newest trial, and the time by which it has ended.
         self._trial_key: tuple[bytes, SettingValues] | None = None
         self._trial_deadline = 0.0
+
+    def add_census(self, head: Epoch, tally: Tally) -> None:
+        self._absent_voters = head.roster - tally.present
 
     def awaits_trials(
         self,
@@ -68,6 +76,7 @@ class CollectRetry:
 
         A cluster that has lost its majority for good causes one retry, in one epoch.
         """
+        absent_count, self._absent_voters = len(self._absent_voters - tally.present), NO_DEVICES
         if not head.partition:
             pending_count = get_survey(answer).pending_count
             if has_progress := 0 < pending_count < self._min_pending_count:
@@ -87,7 +96,7 @@ class CollectRetry:
         # An unconfirmed device has no sum to lose, so a retry after a blackout would gain nothing.
         heard_count = sum(member_counts.values()) + len(tally.present) - len(tally.confirmed)
         if not any(
-            member_counts.get(index, 0) + len(head.roster) - heard_count
+            member_counts.get(index, 0) + len(head.roster) - absent_count - heard_count
             >= count_required_members(entries[index].member_count)
             for index in expected_indexes - self._complete_indexes
         ):
