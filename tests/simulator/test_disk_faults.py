@@ -3,12 +3,14 @@
 from collections import Counter
 from dataclasses import replace
 from itertools import pairwise
+from typing import get_args
 
 import pytest
 
 from meshfl.faults.actions import NodeConditions, SetConditions, SetDeviceRunning
 from meshfl.protocol.history import Save, WaveEnd
 from meshfl.protocol.policy import Rollback, SetFrozen
+from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import plan_fleet
@@ -206,12 +208,15 @@ def test_a_frozen_cluster_on_slow_disks_commits_a_rollback(write_seconds):
 
 
 @pytest.mark.parametrize("write_seconds", [0.5, 0.8, 1.1, 1.5])
-def test_a_member_whose_late_vote_is_counted_has_trained(write_seconds):
+@pytest.mark.parametrize("mode", get_args(AggregationMode))
+def test_a_member_whose_late_vote_is_counted_has_trained(write_seconds, mode):
     """One write of most relays exceeds the timeout, but ends before their children's replies."""
     links = [(index, index + 1) for index in range(29)]
-    with Simulation(plan_fleet(30, 30, links=links, round_seconds=0)) as simulation:
+    plan = plan_fleet(30, 30, links=links, round_seconds=0, aggregation_mode=mode)
+    with Simulation(plan) as simulation:
         simulation.run_until(lambda: len(list_events(simulation, Save)) > 6, 600)
         version = list_events(simulation, Save)[-1].version
+        wave_count = len(list_events(simulation, WaveEnd))
         delayed_nodes = set(range(5, 25))
         for node in delayed_nodes:
             conditions = NodeConditions(write_delay_seconds=write_seconds)
@@ -221,4 +226,8 @@ def test_a_member_whose_late_vote_is_counted_has_trained(write_seconds):
             simulation.apply_action(SetConditions(node, NodeConditions()))
         simulation.run_until(lambda: list_events(simulation, Save)[-1].version > version, 600)
     assert list_events(simulation, Save)[-1].version == version + 1
+    # With cluster trees, a missing update would repeat the wave on the shared tree.
+    assert [wave.kind for wave in list_events(simulation, WaveEnd)[wave_count:]].count(
+        "collect"
+    ) == 1
     check_promises(simulation)
