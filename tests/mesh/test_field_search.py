@@ -8,18 +8,30 @@ import numpy as np
 import pytest
 from pyroaring import BitMap
 
+from meshfl.device.message_checks import check_message
+from meshfl.errors import ProtocolError
+from meshfl.faults.actions import SetCuts
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.mesh.contact import MIN_BATCH_DELAY_SECONDS, NeighborContact
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.neighbors import Neighbors, is_absent
 from meshfl.mesh.pacing import Pacer
 from meshfl.mesh.waves import Waves
+from meshfl.protocol.absent_ranges import decode_absent_bounds
+from meshfl.protocol.mesh_messages import CensusPlan
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
-from tests.mesh.support import list_served_rounds, wait_until, wait_until_served
+from tests.mesh.support import (
+    list_roots,
+    list_served_rounds,
+    run_to_round,
+    wait_until,
+    wait_until_served,
+)
+from tests.support.simulated_fleet import cut_off_nodes, set_running, start_simulation
 
 # By device index. No part has a quorum, and parts 0 and 1 together have one.
 PARTS = [0] * 10 + [1] * 20 + [2] * 15
@@ -116,23 +128,23 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
             assert all(2 <= initial_counts[link] <= max_count for link in cut_links)
 
 
-def list_unsearched_indexes(present):
+def list_unsearched_indexes(present, protocol_level=2, roster_size=2000):
     """Return the indexes that each census before a long pause omits, without a quorum."""
     port, runner = Mock(has_field_links=True, get_time=lambda: 0.0), Mock()
     waves, plans = Waves(port, hop_seconds=0.065), []
-    pacer = Pacer(port, Mock(is_transfer_target=False), waves, runner, 900, plans.append, Mock())
+    tree = Mock(is_transfer_target=False, get_protocol_level=lambda: protocol_level)
+    pacer = Pacer(port, tree, waves, runner, 900, plans.append, Mock())
     tally = Mock(
-        present=present, voter_count=len(present), roster_size=2000, has_quorum=lambda: False
+        present=present, voter_count=len(present), roster_size=roster_size, has_quorum=lambda: False
     )
-    tally.get_shortfall.return_value = len(present), 1001
+    tally.get_shortfall.return_value = len(present), roster_size // 2 + 1
     for _ in range(8):
         pacer.start_next_wave()
         waves.sequence += 1
         pacer.add_tally(tally)
     return [
-        BitMap(index for index in range(2000) if not is_absent(plan.absent_bounds, index))
-        for plan in plans
-        if plan.pause_seconds > 200
+        BitMap(index for index in range(roster_size) if not is_absent(bounds, index))
+        for bounds in (decode_absent_bounds(plan) for plan in plans if plan.pause_seconds > 200)
     ]
 
 
@@ -142,7 +154,45 @@ def test_a_census_before_a_long_pause_lists_every_gap_of_a_fragmented_tree():
 
 
 def test_a_tree_with_too_many_gaps_for_a_census_searches_all_indexes():
-    assert list_unsearched_indexes(BitMap(range(0, 2000, 4))) == [BitMap()] * 3
+    assert list_unsearched_indexes(BitMap(range(0, 2000, 4)), protocol_level=1) == [BitMap()] * 3
+    assert list_unsearched_indexes(BitMap(range(0, 20_000, 4)), 2, 20_000) == [BitMap()] * 3
+
+
+@pytest.mark.parametrize("first_index", [0, 3])
+def test_from_level_2_a_census_lists_hundreds_of_gaps_exactly(first_index):
+    present = BitMap(range(first_index, 2000, 4))
+    assert list_unsearched_indexes(present) == [present] * 3
+
+
+def test_a_malformed_list_of_present_indexes_is_refused():
+    with pytest.raises(ProtocolError, match="it has no run"):
+        check_message(CensusPlan(900, 1, (), b"\0"))
+
+
+def test_a_minority_with_a_long_list_of_gaps_contacts_only_absent_neighbors(monkeypatch):
+    """The lower limit stands for the 256 gaps of a minority of 25,000 devices."""
+    for module in ("mesh.pacing", "protocol.absent_ranges"):
+        monkeypatch.setattr(f"meshfl.{module}.MAX_ABSENT_RANGES", 2)
+    fleet = LightFleet(100, 10, 1, round_interval_seconds=900)
+    with start_simulation(fleet, "wisun-150") as simulation:
+        run_to_round(simulation, 3)
+        minority = set(np.flatnonzero(simulation.plan.placement.device_nodes < 4).tolist())
+        stopped = sorted(minority - set(list_roots(simulation)))[3::8]
+        set_running(simulation, stopped, False)
+        cut_off_nodes(simulation, set(range(4)))
+        simulation.run_for(1000)
+        contacted, contact_neighbor = set(), NeighborContact._contact_neighbor
+
+        def record_contact(contact, neighbor):
+            if contact._port.index in minority:
+                contacted.add(neighbor)
+            contact_neighbor(contact, neighbor)
+
+        monkeypatch.setattr(NeighborContact, "_contact_neighbor", record_contact)
+        simulation.run_for(1500)
+        assert contacted and contacted & minority <= set(stopped)
+        simulation.apply_action(SetCuts(frozenset()))
+        wait_until(simulation, lambda: len(list_roots(simulation)) == 1, 450)
 
 
 def create_contact():

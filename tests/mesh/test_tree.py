@@ -241,7 +241,6 @@ def test_relays_that_died_between_rounds_do_not_delay_the_next_round():
     assert seconds < normal_seconds + 3
 
 
-@pytest.mark.xfail(strict=True, reason="one range of all indexes replaces over 256 gaps")
 def test_a_large_minority_lists_only_absent_devices_before_a_long_pause():
     present = BitMap(index for index in range(40_000) if index % 80)
     bounds = choose_absent_ranges(present, 1, pause_seconds=900, needs_all=True)

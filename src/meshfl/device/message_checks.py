@@ -25,10 +25,12 @@ from meshfl.consensus.quorum import decode_vote_set
 from meshfl.errors import ProtocolError
 from meshfl.membership.wire.messages import ChoiceRequest, JoinRetry, Signature
 from meshfl.membership.wire.reports import Survey
+from meshfl.protocol.absent_ranges import decode_absent_bounds
 from meshfl.protocol.answers import CensusAnswer, CollectAnswer
 from meshfl.protocol.bundles import Bundle, open_bundle
 from meshfl.protocol.index_runs import decode_runs
 from meshfl.protocol.index_sets import decode_indexes
+from meshfl.protocol.mesh_messages import CensusPlan
 from meshfl.protocol.messages import ForkNotice, Message
 from meshfl.protocol.records import NO_EPOCH, compute_hash
 from meshfl.protocol.round_messages import Gossip
@@ -90,6 +92,7 @@ _CHECKS: dict[type, Callable[[Any], object]] = {
     ArchivedVersion: _check_archived_version,
     Bundle: lambda bundle: bundle.is_delta or open_bundle(bundle, NO_EPOCH),
     **dict.fromkeys((CensusAnswer, CollectAnswer), lambda a: decode_vote_set(a.abstainers)),
+    CensusPlan: decode_absent_bounds,
     ChoiceRequest: lambda request: (
         decode_record(request.partition),
         decode_indexes(request.excluded),
