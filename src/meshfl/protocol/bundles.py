@@ -67,6 +67,21 @@ def build_delta_bundle(epoch: Epoch, parent: Epoch) -> Bundle:
     return Bundle(record, roster, bundle.partition, is_delta=True, member_table=table)
 
 
+def build_patch_bundle(
+    epoch: Epoch, base_table: bytes, roster_hash: bytes, partition_hash: bytes
+) -> Bundle:
+    """Return the bundle for a receiver with these parts, and with `base_table` or a later table.
+
+    It holds each label that differs from `base_table`. So it fails to open only if the receiver has
+    a label that has since returned to its value in `base_table`.
+    """
+    bundle = build_bundle(epoch, epoch.number, roster_hash, partition_hash)
+    # A delta against an empty base expands with any base.
+    record, roster = compress_delta(bundle.record, b""), bundle.roster
+    table = compress_table(epoch.member_table, base_table)
+    return Bundle(record, roster and compress_delta(roster, b""), bundle.partition, True, table)
+
+
 @lru_cache(maxsize=64)
 def open_bundle(bundle: Bundle, base: Epoch) -> Epoch | None:
     """Return the result of decode_bundle, or None for a level that this release lacks."""
