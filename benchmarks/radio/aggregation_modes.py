@@ -18,7 +18,6 @@ sys.path.insert(0, str(Path(__file__).parents[2]))
 from benchmarks.radio import fleet_rounds as radio
 from benchmarks.radio.radio_faults import FAULTS, set_running
 from meshfl.cluster_trees import delegation_task as delegation
-from meshfl.cluster_trees import validation_driver as cluster_validation
 from meshfl.device import validation
 from meshfl.mesh.cadence import WARM_UP_ROUND_COUNT
 from meshfl.protocol.history import Candidate
@@ -37,15 +36,15 @@ def measure_solvers():
     """Return, by round and device, the clusters that the device solved and its CPU seconds."""
     cluster_counts, cpu_seconds = defaultdict(Counter), defaultdict(Counter)
 
-    def build_and_measure(inputs, models, platform):
+    def build_and_measure(inputs, models, *arguments):
         start_time = time.process_time()
-        candidate_sets = build_candidate_sets(inputs, models, platform)
+        candidate_sets = build_candidate_sets(inputs, models, *arguments)
         round_number = max(entry.head.round for entry in inputs.entries)
         cpu_seconds[round_number][models] += time.process_time() - start_time
         cluster_counts[round_number][models] += len(candidate_sets)
         return candidate_sets
 
-    for module in (validation, cluster_validation, delegation):
+    for module in (validation, delegation):
         module.build_candidate_sets = build_and_measure
     return cluster_counts, cpu_seconds
 

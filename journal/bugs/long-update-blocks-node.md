@@ -15,3 +15,5 @@ result, and a replaced one discards it. Signatures go on meanwhile, and a new mo
 **Remains.** A model's forecast, its `apply_update` and the last part of its trial still run on the loop, and native code that keeps the GIL blocks it too.
 
 **Tests.** `test_a_node_responds_during_a_long_update`, `tests/host/test_running_jobs.py`.
+
+**Later.** [Those calls run in threads too](hung-solve-or-forecast-blocks-node.md).

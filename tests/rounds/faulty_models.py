@@ -82,3 +82,11 @@ class SlowSolveModel(TrendModel):
     def apply_update(self, parameters, mean_update, device_count):
         wait_for_removal()
         return super().apply_update(parameters, mean_update, device_count)
+
+
+class SlowForecastModel(TrendModel):
+    """Like SlowModel, in a served forecast."""
+
+    def predict_newest_loads(self, parameters, window, origin_count):
+        wait_for_removal()
+        return super().predict_newest_loads(parameters, window, origin_count)

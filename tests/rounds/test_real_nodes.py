@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import safetensors.numpy
 
-from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.node import NodeClient
 from meshfl.errors import InputError
 from tests.rounds.faulty_models import FAILURE_PATH_VARIABLE
 from tests.support.commands import run_command
@@ -103,10 +103,28 @@ def hang_model(tmp_path, monkeypatch):
     return start_fleet
 
 
-@pytest.mark.xfail(strict=True, raises=NodeError, reason="docs/reference/known-issues.md")
 def test_a_node_responds_during_a_long_solve(hang_model):
-    with hang_model("SlowSolveModel") as (fleet, _):
+    with hang_model("SlowSolveModel") as (fleet, path):
         NodeClient(fleet.get_entry(0).api_url, timeout_seconds=3).send_request("GET", "/healthz")
+        assert len(fleet.get_client(0).list_forecasts()) == 5
+        path.unlink()
+        fleet.wait_for_new_version(0)
+        fleet.check_histories()
+
+
+def test_a_node_forecasts_locally_while_its_model_hangs_in_a_forecast(
+    create_custom_fleet, tmp_path, monkeypatch
+):
+    monkeypatch.setenv(FAILURE_PATH_VARIABLE, str(path := tmp_path / "failure"))
+    with create_custom_fleet("SlowForecastModel") as fleet:
+        fleet.start_all()
+        client = fleet.get_client(0)
+        path.touch()
+        assert {forecast.source for forecast in client.list_forecasts()} == {"local"}
+        assert client.get_forecast(fleet.get_device_id(0)).source == "local"
+        fleet.wait_for_new_version(0, 1)
+        path.unlink()
+        wait_until(lambda: "cluster" in {forecast.source for forecast in client.list_forecasts()})
 
 
 def test_a_node_responds_during_a_long_update(hang_model):

@@ -18,6 +18,7 @@ from meshfl.protocol.answers import Answer, ValidationAnswer
 from meshfl.protocol.records import ClusterEntry
 from meshfl.protocol.round_messages import ModelTransfer
 from meshfl.protocol.wire import NO_DEVICE
+from meshfl.protocol.workload import PendingSolveError
 from meshfl.rounds.candidates import RoundInputs, build_candidate_sets, is_exchange_due
 from meshfl.rounds.selection import CandidateSet
 from meshfl.rounds.sums import compact_sum, merge_sums
@@ -121,7 +122,12 @@ class DelegationTask(ValidationTask, kw_only=True):
                 sums[index] = delegation.total
                 rejection_counts[entry.head.cluster_id] = delegation.rejection_count
         inputs = RoundInputs(entries, sums, rejection_counts, {})
-        self.candidate_sets = build_candidate_sets(inputs, models, self.participant.platform)
+        try:
+            self.candidate_sets = build_candidate_sets(inputs, models, self.participant.platform)
+        except PendingSolveError:
+            # The wave would time out. The root solves a sum that it gets back.
+            own_index = self.participant.port.index
+            self.outcomes += tuple(Outcome(total, own_index) for total in sums.values())
 
     def _forward_request(self, delegations: dict[int, list[Delegation]]) -> None:
         request, waves = self.request, self.waves

@@ -7,6 +7,7 @@ has all sums, and solving them is faster than sending them to aggregators.
 """
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from meshfl.cluster_trees.collect_task import ClusterCollectTask
@@ -17,7 +18,7 @@ from meshfl.mesh.runner import WaveKind
 from meshfl.protocol.answers import Answer, ValidationAnswer
 from meshfl.protocol.records import HOLDER_COUNT
 from meshfl.protocol.round_messages import Validation, ValidationScope
-from meshfl.rounds.candidates import RoundInputs, build_candidate_sets
+from meshfl.rounds.candidates import RoundInputs
 from meshfl.rounds.selection import CandidateSet
 
 
@@ -66,14 +67,19 @@ class ClusterValidationDriver(ValidationDriver):
                 on_restart()
                 return
             if (delegations.keys() & retaining_children) <= answered:
-                candidate_sets = self._open_outcomes(inputs, answer)
-                lacks_updates = any(c.lacks_updates for c in candidate_sets)
-                self._are_trees_usable &= not lacks_updates
-                if not (lacks_updates and collect.uses_cluster_trees):
-                    on_built(candidate_sets)
-                    return
-            self._are_trees_usable = False
-            on_restart()
+                delegated, local_inputs = self._open_outcomes(inputs, answer)
+                self._solve_sums(local_inputs, partial(handle_sets, delegated), on_restart, {})
+            else:
+                self._are_trees_usable = False
+                on_restart()
+
+        def handle_sets(delegated: list[CandidateSet], local: list[CandidateSet]) -> None:
+            lacks_updates = any(c.lacks_updates for c in delegated + local)
+            self._are_trees_usable &= not lacks_updates
+            if lacks_updates and collect.uses_cluster_trees:
+                on_restart()
+            else:
+                on_built(delegated + local)
 
         if delegations:
             header = self._runner.build_header(WaveKind.VALIDATION)
@@ -83,8 +89,10 @@ class ClusterValidationDriver(ValidationDriver):
         else:
             handle_answer(ValidationAnswer())
 
-    def _open_outcomes(self, inputs: RoundInputs, answer: ValidationAnswer) -> list[CandidateSet]:
-        """The root itself solves each cluster that no aggregator has decided."""
+    def _open_outcomes(
+        self, inputs: RoundInputs, answer: ValidationAnswer
+    ) -> tuple[list[CandidateSet], RoundInputs]:
+        """Return the aggregators' sets, and the inputs of the clusters that the root must solve."""
         local_sums = dict(inputs.sums)
         results = {result.cluster_index: result for result in answer.results}
         candidate_sets: list[CandidateSet] = []
@@ -99,5 +107,4 @@ class ClusterValidationDriver(ValidationDriver):
                 if index in results:
                     delegated.add_result(results[index], self._locations)
                 candidate_sets.append(delegated)
-        local_inputs = inputs._replace(sums=local_sums)
-        return candidate_sets + build_candidate_sets(local_inputs, self._models, self._platform)
+        return candidate_sets, inputs._replace(sums=local_sums)

@@ -1,7 +1,6 @@
 """Computes the scores that a node's devices report, outside the rounds."""
 
 import asyncio
-import time
 from datetime import UTC, datetime
 from functools import partial
 
@@ -72,7 +71,7 @@ class AccuracyMonitor:
         replay_forecast = partial(workload.replay_forecast, index, model=status.served_model)
         stages = score_forecasts(readings, settings.horizon, replay_forecast)
         while index in host.specs:
-            start_time = time.thread_time()
+            start_time = workload.get_busy_seconds()
             try:
                 next(stages)
             except StopIteration as stop:
@@ -82,5 +81,6 @@ class AccuracyMonitor:
                 if len(host.specs) <= MAX_TRIMMED_DEVICE_COUNT:
                     # The calendars of all origins would take 1.5 MB.
                     clear_calendar_caches()
-                await asyncio.sleep((time.thread_time() - start_time) * (1 / MAX_TIME_SHARE - 1))
+                busy_seconds = workload.get_busy_seconds() - start_time
+                await asyncio.sleep(busy_seconds * (1 / MAX_TIME_SHARE - 1))
         return None

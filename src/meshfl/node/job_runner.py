@@ -8,25 +8,23 @@ of over MAX_WAIT_SECONDS runs beside the node's forecasts.
 
 import asyncio
 import logging
-import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any, TypeVar
 
 from meshfl.host.jobs import SlicedFuture, ThreadFuture
 from meshfl.learning.registry import BUILT_IN_MODELS
 from meshfl.learning.stages import Stages
+from meshfl.node.model_threads import MAX_WAIT_SECONDS, THREAD_TIMEOUT_SECONDS
 from meshfl.node.paced_workload import PacedWorkload
 from meshfl.protocol.effects import Job, ScoreJob, UpdateJob
 from meshfl.protocol.workload import MODEL_ERRORS, Workload
 from meshfl.readings.series import SeriesBatch
 
-MAX_WAIT_SECONDS = 0.25
-# A wave waits this long for a batch in the thread. After that, the node's devices report the delay.
-THREAD_TIMEOUT_SECONDS = 60
 # A slice ends with the first stage after this time. The former exceeds a usual batch.
 SLICE_SECONDS, PACED_SLICE_SECONDS = 0.04, 0.004
 
@@ -84,25 +82,22 @@ class NodeJobRunner:
             # The caller finds the devices whose readings cannot be read.
             return None
         result = ThreadFuture()
-        # A thread of an executor would keep a node with a hung model from exiting.
-        arguments = self._workload, run_job, result
-        threading.Thread(target=self._run_job, args=arguments, name="model", daemon=True).start()
-        if wait([result], MAX_WAIT_SECONDS).not_done:
+        result.add_done_callback(self._wake_loop)
+        call = source.model_threads.start_call(partial(_run_job, self._workload, run_job), result)
+        if not call.wait_for_result(MAX_WAIT_SECONDS):
             self._loop.call_later(THREAD_TIMEOUT_SECONDS, _report_timeout, result)
         return result
 
-    def _run_job(
-        self, workload: DetachedWorkload, run_job: Callable[[Workload], T], result: Future[T]
-    ) -> None:
-        try:
-            value = run_job(workload)
-            workload.source.batch_size, workload.batches = workload.batch_size, []
-            result.set_result(value)
-        except BaseException as error:
-            result.set_exception(error)
+    def _wake_loop(self, _: Future[Any]) -> None:
         # The loop is closed if the node has stopped meanwhile.
         with suppress(RuntimeError):
             self._loop.call_soon_threadsafe(self._schedule_slice)
+
+
+def _run_job(workload: DetachedWorkload, run_job: Callable[[Workload], T]) -> T:
+    value = run_job(workload)
+    workload.source.batch_size, workload.batches = workload.batch_size, []
+    return value
 
 
 def _report_timeout(result: ThreadFuture) -> None:

@@ -3,9 +3,12 @@
 import math
 import time
 from collections.abc import Mapping, Sequence
+from functools import partial
 
+from meshfl.learning.registry import BUILT_IN_MODELS
 from meshfl.learning.serving import Forecast
 from meshfl.learning.workload import ForecastWorkload
+from meshfl.node.model_threads import ModelThreads
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import ReadingBuffer
 
@@ -19,6 +22,8 @@ MIN_BATCH_FRACTION = 0.05
 MAX_BATCH_GROWTH = 1.25
 # A backlog of signatures runs in this multiple of the model's batch size, which is 15% faster.
 SIGNATURE_BATCH_FACTOR = 4
+_FORECAST_METHODS = "predict_newest_loads", "build_network_parameters"
+_SOLVE_METHODS = "build_candidate", "build_blends"
 
 
 class PacedWorkload(ForecastWorkload):
@@ -31,6 +36,23 @@ class PacedWorkload(ForecastWorkload):
         # By device, the revision of its readings and their signature. A device that restarts needs
         # it again, and computing it alone takes ten times as long as in a batch.
         self._signatures: dict[int, tuple[int, bytes]] = {}
+        self.model_threads = ModelThreads()
+
+    def guard_custom_model(self) -> None:
+        """Move the model's calls that are no part of a job off the event loop."""
+        if self.settings.model in BUILT_IN_MODELS:
+            return
+        threads = self.model_threads
+        for owner, names, run_call in (
+            (self._model, _FORECAST_METHODS, threads.run_forecast_call),
+            (self.aggregation, _SOLVE_METHODS, threads.run_solve),
+        ):
+            for name in names:
+                setattr(owner, name, partial(run_call, getattr(owner, name)))
+
+    def get_busy_seconds(self) -> float:
+        """Return the CPU time of the calling thread, plus its waits for the model's forecasts."""
+        return time.thread_time() + self.model_threads.waited_seconds
 
     def is_pacing(self) -> bool:
         return time.monotonic() < self._pacing_end_time

@@ -8,8 +8,9 @@ any exception.
 
 import traceback
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Any, Protocol
 
 from meshfl.archive.wire.messages import Archive
 from meshfl.protocol import levels
@@ -34,6 +35,14 @@ class JobError:
 
 class ModelUnavailableError(Exception):
     """A node cannot load the fleet's model. The message precedes any use of readings."""
+
+
+class PendingSolveError(Exception):
+    """A call of Aggregation.build_candidate or build_blends continues in another thread."""
+
+    def __init__(self, result: Future[Any]) -> None:
+        super().__init__()
+        self.result = result
 
 
 def describe_error(error: BaseException) -> str:

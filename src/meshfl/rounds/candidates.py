@@ -1,15 +1,17 @@
 """Turns a collect wave's sums into each cluster's candidates."""
 
 import logging
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import Future
 from contextlib import contextmanager
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from meshfl.consensus.majority import count_required_members
 from meshfl.protocol.records import HOLDER_COUNT, ClusterEntry
 from meshfl.protocol.workload import (
     MODEL_ERRORS,
     Aggregation,
+    PendingSolveError,
     Platform,
     describe_error,
     format_traceback,
@@ -19,6 +21,10 @@ from meshfl.rounds.models import ModelCache
 from meshfl.rounds.selection import CandidateSet
 from meshfl.rounds.sums import count_required_updates
 from meshfl.rounds.wire.reports import ClusterSum
+
+# By the arguments of a solve that has raised PendingSolveError, its result.
+SlowSolves = dict[tuple[object, ...], Future[Any]]
+_Result = TypeVar("_Result")
 
 _logger = logging.getLogger(__name__)
 
@@ -44,12 +50,17 @@ def is_exchange_due(entry: ClusterEntry, cluster_index: int, interval_rounds: in
 
 
 def build_candidate_sets(
-    inputs: RoundInputs, models: ModelCache, platform: Platform
+    inputs: RoundInputs,
+    models: ModelCache,
+    platform: Platform,
+    slow_solves: SlowSolves | None = None,
 ) -> list[CandidateSet]:
     """Return a candidate set for each cluster with enough answering members to hold a model.
 
     A blend uses the other clusters' candidates, and the cached heads of those without a sum here.
+    After PendingSolveError, wait for its result, and repeat the call with the same `slow_solves`.
     """
+    slow_solves = {} if slow_solves is None else slow_solves
     entries, sums, rejection_counts, forced_hashes, neighbor_models, absent_counts = inputs
     aggregation, interval_rounds = platform.aggregation, platform.settings.exchange_interval_rounds
     candidate_sets = []
@@ -71,7 +82,7 @@ def build_candidate_sets(
                 candidate_set.candidates, candidate_set.is_rollback = [model], True
             continue
         with _contain_errors(candidate_set):
-            _add_candidates(candidate_set, aggregation)
+            _add_candidates(candidate_set, aggregation, slow_solves)
         is_trained = candidate_set.candidates and not candidate_set.is_rollback
         if is_trained and candidate_set.head_model is not None and total.comparison is None:
             candidate_set.best_model = models.get_model(entry.best_hash)
@@ -87,14 +98,28 @@ def build_candidate_sets(
         donors = [model for index, model in (heads | plain).items() if model and index != own_index]
         if is_due and donors and own_index in plain and (update := sums[own_index].update):
             with _contain_errors(candidate_set):
-                blends = aggregation.build_blends(plain[own_index], update, donors)
+                arguments = plain[own_index], update, tuple(donors)
+                blends = _run_solve(slow_solves, aggregation.build_blends, *arguments)
                 candidate_set.candidates += blends
         if own_index in neighbor_models and own_index in plain and candidate_set.candidates:
             _add_neighbor_candidates(candidate_set, aggregation, *neighbor_models[own_index])
     return candidate_sets
 
 
-def _add_candidates(candidate_set: CandidateSet, aggregation: Aggregation) -> None:
+def _run_solve(slow_solves: SlowSolves, solve: Callable[..., _Result], *arguments: Any) -> _Result:
+    if slow_solves and arguments in slow_solves:
+        result: _Result = slow_solves[arguments].result(0)
+        return result
+    try:
+        return solve(*arguments)
+    except PendingSolveError as error:
+        slow_solves[arguments] = error.result
+        raise
+
+
+def _add_candidates(
+    candidate_set: CandidateSet, aggregation: Aggregation, slow_solves: SlowSolves
+) -> None:
     entry, total = candidate_set.entry, candidate_set.total
     if total.member_count < count_required_members(entry.member_count):
         return
@@ -119,7 +144,8 @@ def _add_candidates(candidate_set: CandidateSet, aggregation: Aggregation) -> No
         candidate_set.candidates, candidate_set.is_rollback = [best_model], True
         candidate_set.has_failed = True
         return
-    candidate = aggregation.build_candidate(head_model or total.base_model, total.update)
+    base_model = head_model or total.base_model
+    candidate = _run_solve(slow_solves, aggregation.build_candidate, base_model, total.update)
     if candidate is None:
         candidate_set.stall_reason = "the model's next parameters are not finite"
         candidate_set.has_failed = True
@@ -153,6 +179,8 @@ def _contain_errors(candidate_set: CandidateSet) -> Iterator[None]:
     """Let an exception in the model's code cost only this cluster its round."""
     try:
         yield
+    except PendingSolveError:
+        raise
     except MODEL_ERRORS as error:
         cluster_id = candidate_set.entry.head.cluster_id
         _logger.error("the model failed on cluster %s\n%s", cluster_id, format_traceback(error))

@@ -146,7 +146,7 @@ class ForecastHandlers:
     ) -> tuple[_Bodies, float]:
         async with self._batch_lock:
             stages = workload.stage_forecasts([spec.index for spec, _ in batch], model)
-            forecasts, stage_seconds = await self._run_stages(stages)
+            forecasts, stage_seconds = await self._run_stages(stages, workload.get_busy_seconds)
         ratings_kw = self._ratings.load_ratings()
         bodies = [
             (self._build_body(spec, status, forecast, ratings_kw), forecast.peak)
@@ -155,7 +155,9 @@ class ForecastHandlers:
         ]
         return bodies, stage_seconds
 
-    async def _run_stages(self, stages: Stages[Result]) -> tuple[Result, float]:
+    async def _run_stages(
+        self, stages: Stages[Result], get_seconds: Callable[[], float]
+    ) -> tuple[Result, float]:
         """Return the result, and the CPU seconds of the longest stage.
 
         Wall time would include preemption, which smaller batches do not shorten.
@@ -165,12 +167,12 @@ class ForecastHandlers:
             await self._node.driver.request_gate.wait_for_listing_turn()
             deadline = time.monotonic() + MIN_TURN_SECONDS
             while time.monotonic() < deadline:
-                start_time = time.thread_time()
+                start_time = get_seconds()
                 try:
                     next(stages)
-                    longest_seconds = max(longest_seconds, time.thread_time() - start_time)
+                    longest_seconds = max(longest_seconds, get_seconds() - start_time)
                 except StopIteration as stop:
-                    return stop.value, max(longest_seconds, time.thread_time() - start_time)
+                    return stop.value, max(longest_seconds, get_seconds() - start_time)
 
     def _build_body(
         self,
