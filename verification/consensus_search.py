@@ -15,7 +15,7 @@ its first disk. Proposer 0's records name that boot, and proposer 1's the newest
 A scope with unnamed devices has two confirmed processes of device 0 instead, which no record names.
 With a statement, a proposer has revoked some voters and must start a generation. They may run on.
 A generation may supersede other decisions, but no version name may get two models. Without an old
-disk, it may supersede only one epoch.
+disk, it may supersede only one epoch, or two if a quorum may lack the statement.
 
 python verification/consensus_search.py [SCOPE...]
 """
@@ -96,6 +96,8 @@ class Scope(NamedTuple):
     # Once a generation's record exists, a quorum has its statement, and so has each new phase 1.
     stores_statement: bool = False
     has_old_disks: bool = True
+    # Without old disks, the epochs that a generation may supersede.
+    max_skipped_count: int = 1
     # No voter learns that a record was abandoned, as if its proposer had crashed.
     loses_abandonment: bool = False
     # If not empty, the proposer of each phase 1.
@@ -187,6 +189,26 @@ SCOPES = {
     "level_1_statement": Scope(
         prepare_count=3, epoch_count=2, restart_count=1, destroyed=((2,), None), level=1
     ),
+    "level_1_stale_record": Scope(
+        prepare_count=5,
+        epoch_count=4,
+        destroyed=((2,), None),
+        has_old_disks=False,
+        max_skipped_count=2,
+        loses_abandonment=True,
+        turns=(0, 1, 1, 1, 1),
+        level=1,
+    ),
+    "level_1_late_recovery": Scope(
+        prepare_count=5,
+        epoch_count=3,
+        destroyed=((2,), None),
+        has_old_disks=False,
+        max_skipped_count=2,
+        loses_abandonment=True,
+        turns=(0, 1, 1, 0, 1),
+        level=1,
+    ),
     "interleaved": Scope(is_interleaved=True),
     "interleaved_duel": Scope(prepare_count=3, is_interleaved=True),
     "interleaved_disks": Scope(restart_count=1, is_interleaved=True),
@@ -243,7 +265,7 @@ def add_version(entry, number, model_hash=b"model"):
     return structs.replace(entry, head=entry.head.build_next_version(number, model_hash))
 
 
-def find_conflict(epoch, decided, has_old_disks):
+def find_conflict(epoch, decided, scope):
     """Return how the decision on `epoch` contradicts the `decided` epochs, if it does."""
     models = {(e.head.cluster_id, e.head.version): e.head.model_hash for e in epoch.record.clusters}
     for other in decided:
@@ -258,7 +280,9 @@ def find_conflict(epoch, decided, has_old_disks):
             return f"decides epoch {epoch.number}, which conflicts with {other.number}"
         former, first = sorted((epoch, other), key=lambda item: item.number)
         is_skipped = first.starts_generation and first.record.last_gap[0] < former.number
-        if is_skipped and not (is_sibling or has_old_disks):
+        skipped_count = former.record.ancestor_count - first.record.ancestor_count + 1
+        may_skip = 1 < skipped_count <= scope.max_skipped_count and not former.starts_generation
+        if is_skipped and not (is_sibling or may_skip or scope.has_old_disks):
             return f"continues the former generation with epoch {former.number}"
     return None
 
@@ -679,7 +703,7 @@ class Search:
                 successor = deliver_event(successor, index, marker)
         if epoch := ready.decided:
             others = map(self.objects.__getitem__, state.decided)
-            if conflict := find_conflict(epoch, others, self.scope.has_old_disks):
+            if conflict := find_conflict(epoch, others, self.scope):
                 raise ViolationError(f"{label}, and {conflict}")
             decided = state.decided | {self._intern(epoch)}
             successor = successor._replace(decided=decided)

@@ -13,6 +13,4 @@ A new proposer would also have taken an old node's unmarked vote for one without
 
 **Cost.** None.
 
-**Left.** `test_at_level_1_an_undecided_generation_resets_no_later_training` is an expected failure, and level 1 has no fix. Its merged votes name the highest accepted record, but not who accepted it.
-The proposer thus gets the same answer if one returning voter holds the record, and if a quorum has decided it. It must recover the record in the second case, or the chain forks. Only a mark tells them
-apart, and the nodes of 0.5.0 that cause the case send none. `fleet activate --level 2` ends it.
+**Left.** At level 1, the record could still [undo later training](stale-generation-at-level-1.md).

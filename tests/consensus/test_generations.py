@@ -5,7 +5,14 @@ from collections import defaultdict
 import pytest
 from pyroaring import BitMap, FrozenBitMap
 
-from meshfl.consensus.events import Prepare, ProposeRecord, Resumption, StartPrepare, VotesReceived
+from meshfl.consensus.events import (
+    Accept,
+    Prepare,
+    ProposeRecord,
+    Resumption,
+    StartPrepare,
+    VotesReceived,
+)
 from meshfl.consensus.forks import is_conflicting
 from meshfl.consensus.generations import (
     MIN_GAP,
@@ -26,7 +33,7 @@ from meshfl.consensus.quorum import (
     remove_generation_acceptors,
 )
 from meshfl.consensus.replica import ReplicaCore
-from meshfl.protocol.bundles import build_bundle, open_bundle
+from meshfl.protocol.bundles import build_bundle, build_delta_bundle, open_bundle
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import NO_BALLOT, ClusterEntry, Version, build_epoch
 
@@ -275,10 +282,34 @@ def test_at_level_1_no_vote_marks_a_generation():
     assert vote.accepted and vote.voters == encode_vote(0, VoterStatus.CONFIRMED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
-def test_at_level_1_an_undecided_generation_resets_no_later_training():
+@pytest.mark.parametrize("voter_count", [4, 6])
+def test_at_level_1_an_undecided_generation_resets_no_later_training(voter_count):
     voters, proposer, head = resume_without_holder(None, level=1)
-    assert voters.decide_epoch(proposer, head, 230, range(6)).record.parent_hash == head.hash
+    for nonce in (230, 240):
+        epoch = voters.decide_epoch(proposer, head, nonce, range(voter_count))
+        assert epoch.record.parent_hash == head.hash
+        head = epoch
+    assert voters.replicas[0].accepted is None
+
+
+def propose_stale_record_again(acceptor_count):
+    """Return the record of `resume_without_holder`, the head, and the next decided epoch."""
+    voters, proposer, head = resume_without_holder(None, level=1)
+    first = voters.replicas[0].accepted
+    request = Accept(head.number, (99, 1 << 40), build_delta_bundle(first, head))
+    voters.collect_votes(request, *range(acceptor_count))
+    return first, head, voters.decide_epoch(proposer, head, 230, range(6))
+
+
+def test_at_level_1_a_generation_that_a_later_ballot_has_decided_is_recovered():
+    first, _, epoch = propose_stale_record_again(acceptor_count=4)
+    assert epoch.hash == first.hash
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_at_level_1_a_twice_interrupted_generation_resets_no_later_training():
+    _, head, epoch = propose_stale_record_again(acceptor_count=1)
+    assert epoch.record.parent_hash == head.hash
 
 
 def test_a_ballot_carries_no_second_generation_after_a_skipped_epoch():

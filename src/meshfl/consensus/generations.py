@@ -30,13 +30,13 @@ every later quorum has the statement too, and the former generation does not res
 Recovering a first record that skips the head would undo the epochs since its parent. So if the
 voters that have accepted no such record are a quorum by themselves, the proposer starts a higher
 generation from the head, as it could if a statement had arrived and the other votes had been lost.
-Otherwise the record may have been decided, and is recovered. So it is at level 1, whose votes do
-not tell which voters have accepted it.
+Otherwise the record may have been decided, and is recovered. At level 1, the votes do not tell
+which voters have accepted it, so the head must prove that such a quorum has existed.
 """
 
 from meshfl.consensus.events import Resumption
 from meshfl.consensus.forks import is_conflicting
-from meshfl.protocol.records import Ballot, Epoch
+from meshfl.protocol.records import Ballot, Epoch, is_later_nonce
 
 # A gap has between this many and twice as many epoch numbers: 14 years of 15-minute rounds.
 MIN_GAP = 500_000
@@ -65,6 +65,19 @@ def supersedes_epoch(first: Epoch, epoch: Epoch) -> bool:
     """Return whether `first` starts a generation, and has skipped the committed `epoch`."""
     is_skipped = first.starts_generation and first.record.last_gap[0] < epoch.number < first.number
     return is_skipped and not is_conflicting(epoch, first)
+
+
+def is_generation_refuted(first: Epoch, rank: Ballot, head: Epoch) -> bool:
+    """Return whether the committed `head` shows that no quorum has accepted `first`.
+
+    `rank` is the highest in a phase 1. If it is of the ballot that created `first`, its acceptors
+    accepted it while their head was its parent, and have refused all records with versions since.
+    So a quorum without them has decided `head`, unless that is the one epoch that `first` may skip.
+    """
+    nonce = first.record.nonce
+    is_first_ballot = nonce == rank[1] or is_later_nonce(nonce, rank[1])
+    is_later_epoch = head.record.ancestor_count > first.record.ancestor_count
+    return is_first_ballot and is_later_epoch and not head.starts_generation
 
 
 def outlasts_epoch(accepted: Epoch, epoch: Epoch) -> bool:
