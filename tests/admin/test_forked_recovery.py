@@ -7,6 +7,7 @@ import pytest
 from meshfl.archive.layout import list_versions
 from meshfl.errors import InputError
 from meshfl.node.storage.export import open_snapshot
+from tests.admin.test_recovery_without_states import corrupt_store
 from tests.operations.test_staged_rollout import check_roster, start_nodes, write_device_ids
 from tests.support.commands import run_json
 from tests.support.waiting import wait_until
@@ -60,6 +61,8 @@ def test_recovery_continues_one_chain_and_hides_the_other(create_fleet, tmp_path
 
     with pytest.raises(InputError, match="undecided fork"):
         run_json("recover", "--state", fleet.state)
+    # Only its salvaged head then tells that this disk is on the other chain.
+    corrupt_store(directories[1], is_repaired=True)
     late_directory = shutil.move(directories[0], tmp_path / "late")
     check_recovery("--data-dir", directories[3], late_directory=late_directory)
 

@@ -16,7 +16,7 @@ from meshfl.archive import layout
 from meshfl.client.status import format_names
 from meshfl.consensus.forks import ForkState, assess_fork, is_conflicting
 from meshfl.errors import InputError
-from meshfl.protocol.records import Epoch, Version, get_cluster_number
+from meshfl.protocol.records import NO_EPOCH, Epoch, Version, get_cluster_number
 from meshfl.storage.backup import copy_database
 from meshfl.storage.data_directory import STATE_FILE, open_store
 from meshfl.storage.files import sync_directory, sync_trees
@@ -64,10 +64,10 @@ def select_newest_epoch(
 
 def find_max_valid_version(survivor: Survivor, generations: Sequence[Generation]) -> int | None:
     """Return None unless the directory is known to hold a superseded or undecided chain."""
-    lineage = survivor.epoch.record.lineage
     source = _get_source(generations, survivor.fleet_id)
-    if source and _is_superseded(survivor.epoch, source):
-        return lineage.find_common_number(source.lineage)
+    for epoch in survivor.epoch, survivor.newest_head:
+        if source and epoch is not NO_EPOCH and _is_superseded(epoch, source):
+            return epoch.record.lineage.find_common_number(source.lineage)
     rivals = (rival for rival in survivor.rivals if not (source and _is_superseded(rival, source)))
     return min((survivor.rivals[rival] for rival in rivals), default=None)
 

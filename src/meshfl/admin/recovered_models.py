@@ -60,7 +60,10 @@ def _find_unwithdrawn(
 
     After a rollback from version 4 to version 2, the order is ..., 6, 5, 2, 1.
     """
-    source = _find_head(survivors, head) or _find_newest(survivors, head.cluster_id)
+    source = _find_newest(survivors, head.cluster_id)
+    # A disk that has lost its device states can have versions after the newest surviving epoch.
+    if source is None or source[0] <= head.version:
+        source = _find_head(survivors, head) or source
     max_version = math.inf
     for withdrawal in reversed(policy.withdrawals):
         # A later rollback may have returned to a version from before this one.

@@ -319,7 +319,10 @@ def build_first_epoch(
             model_hash = compute_hash(model)
             models.append(model)
         entries.append(replace(entry, head=Version(cluster_id, model_hash=model_hash)))
-        clusters.append(RecoveredCluster(cluster_id, head.cluster_id, source_version, head.version))
+        known_version = max(head.version, source_version or 0) if head.round else head.version
+        clusters.append(
+            RecoveredCluster(cluster_id, head.cluster_id, source_version, known_version)
+        )
     withdrawals = list(policy.withdrawals)
     for cluster in clusters:
         withdrawals += list_taken_rollbacks(cluster.cluster_id, cluster.source_version, generations)

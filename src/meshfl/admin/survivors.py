@@ -16,6 +16,7 @@ from meshfl.admin.replay import add_current_revocations, adopt_changes
 from meshfl.archive import layout
 from meshfl.archive.chain_index import build_final_round_rows, read_final_rounds
 from meshfl.archive.holder_rule import find_ancestor
+from meshfl.archive.salvaged_head import read_newest_head
 from meshfl.archive.save_ledger import SaveLedger
 from meshfl.archive.wire.messages import ArchivedVersion
 from meshfl.errors import CorruptStoreError, InputError
@@ -67,6 +68,8 @@ class Survivor:
     candidate_versions: list[int]
     # By partition hash and cluster identifier, the devices whose stored state names both.
     members: dict[tuple[bytes, str], BitMap]
+    # It is newer than `epoch` if a corruption has destroyed device states, and has no parts.
+    newest_head: Epoch = NO_EPOCH
     # Higher versions are on a superseded or undecided chain.
     max_version: float = math.inf
 
@@ -145,16 +148,19 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
             raise InputError(f"{path} is too damaged to name its node; omit this --data-dir")
         return None
     epoch, models, rivals, numbers, members = NO_EPOCH, {}, {}, [], {}
+    head = NO_EPOCH
     if (path / STATE_FILE).is_file():
         with open_snapshot(path) as store:
             # A damaged store can still supply models.
             with suppress(CorruptStoreError):
                 epoch = layout.read_newest_epoch(store)
                 rivals, members = read_rivals(store), read_members(store)
-            models = read_newest_models(store, epoch)
+            models, head = read_newest_models(store, epoch), read_newest_head(store)
             numbers = sorted({c.version.version for c in layout.list_candidates(store)})
     node = next(iter(identities.values())).node
-    return Survivor(node, path, is_explicit, identities, epoch, models, rivals, numbers, members)
+    return Survivor(
+        node, path, is_explicit, identities, epoch, models, rivals, numbers, members, head
+    )
 
 
 def read_rivals(store: Store) -> dict[Epoch, int]:

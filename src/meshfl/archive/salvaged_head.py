@@ -85,12 +85,16 @@ def read_salvaged_head(store: Store) -> SalvagedHead | None:
     return None if encoded is None else msgpack.decode(encoded, type=SalvagedHead)
 
 
-def read_newest_record(store: Store) -> EpochRecord:
-    """Return the newest head of an intact device state or of a repair, or that of NO_EPOCH."""
+def read_newest_head(store: Store) -> Epoch:
+    """Return the newest head of an intact state or of a repair, without parts; else NO_EPOCH."""
     prefixes = layout.STATE_PREFIX, layout.PART_PREFIX
     rows = {key: value for prefix in prefixes for key, value in store.scan_prefix(prefix)}
     encoded_records = [encoded_head for encoded_head, _ in layout.list_intact_heads(rows)]
     if salvaged_head := read_salvaged_head(store):
         encoded_records.append(salvaged_head.encoded_record)
-    records = map(decode_epoch_record, encoded_records)
-    return max(records, key=lambda record: record.number, default=NO_EPOCH.record)
+    heads = (SalvagedHead(encoded).decode_epoch() for encoded in encoded_records)
+    return max(heads, key=lambda head: head.number, default=NO_EPOCH)
+
+
+def read_newest_record(store: Store) -> EpochRecord:
+    return read_newest_head(store).record
