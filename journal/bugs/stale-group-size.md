@@ -9,7 +9,7 @@ which cluster may average with its neighbor's model.
 
 **Fix.** The size is the head's member count.
 
-**Not changed.** 16 against 30 is still a tie, which the identifier breaks. The size class keeps single moves from renaming a group
+**Not changed** until [level 2](smaller-cluster-names-group.md). 16 against 30 is still a tie, which the identifier breaks. The size class keeps single moves from renaming a group
 in every region, and release 0.5.0 rejects a class above 32, which leaves no room for finer ones. The manual now states the rounding.
 
 **Cost.** None.

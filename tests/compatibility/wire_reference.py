@@ -25,7 +25,7 @@ READING_DERIVED_FIELDS = {
     "ArchivedVersion": "validation_loss model",
     "BorderReport": "group_counts young_counts",
     "Bundle": "partition member_table",
-    "CatalogEntry": "size_class centroid",
+    "CatalogEntry": "size_class centroid rounded_count",
     "Choice": "validation_loss model",
     "ChoiceRequest": "partition",
     "ClusterEntry": "conductance_permille validation_loss joiners learners provisional",

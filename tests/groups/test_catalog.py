@@ -69,15 +69,20 @@ class RegionLine:
     def __init__(self, partitions):
         self.partitions, self.offer_count = partitions, 0
         self.heads = [build_epoch(0, ()) for _ in partitions]
+        self.clusters, self.levels = [()] * len(partitions), [1] * len(partitions)
         self.gossips = [CatalogGossip() for _ in partitions]
+
+    def set_member_counts(self, counts):
+        self.clusters = [(ClusterEntry(Version(f"r{i}-c1"), n),) for i, n in enumerate(counts)]
 
     def run_epochs(self, epoch_count, is_lost=lambda count: False):
         heads = self.heads
         for _ in range(epoch_count):
             for index, (head, partition) in enumerate(zip(heads, self.partitions, strict=True)):
                 catalog = self.gossips[index].plan_catalog(head, partition)
+                clusters, level = self.clusters[index], self.levels[index]
                 heads[index] = build_epoch(
-                    head.number + 1, (), partition, (), head, catalog=catalog
+                    head.number + 1, (), partition, clusters, head, catalog=catalog, level=level
                 )
             for index, head in enumerate(heads):
                 neighbors = [str(i) for i in (index - 1, index + 1) if 0 <= i < len(heads)]
@@ -123,18 +128,65 @@ def test_a_cluster_that_has_grown_since_its_survey_names_its_group():
     assert list_group_ids(head.partition, gossip.plan_catalog(head, head.partition)) == ("west-c1",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
-def test_the_larger_of_two_similar_clusters_names_their_group():
-    east, west = (
-        build_epoch(
-            1, (), build_partition(prefix, 0), (ClusterEntry(Version(f"{prefix}1"), count),)
-        )
-        for prefix, count in (("east-c", 16), ("west-c", 30))
-    )
-    gossip = CatalogGossip()
-    offered = decode_catalog(CatalogGossip().plan_catalog(east, east.partition))
-    gossip.receive_offer("east", CatalogOffer(offered, False), west)
-    assert list_group_ids(west.partition, gossip.plan_catalog(west, west.partition)) == ("west-c1",)
+@pytest.mark.parametrize(
+    ("counts", "level", "expected_id"),
+    [
+        ((16, 30), 2, "west-c1"),
+        ((30, 16), 2, "east-c1"),
+        ((1030, 1100), 2, "west-c1"),
+        ((1030, 1035), 2, "east-c1"),
+        ((16, 30), 1, "east-c1"),
+    ],
+)
+def test_the_larger_of_two_similar_clusters_names_their_group(counts, level, expected_id):
+    """At level 1, every proposer must agree with one of release 0.5, which knows no counts."""
+    heads = []
+    for prefix, count in zip(("east-c", "west-c"), counts, strict=True):
+        entry = ClusterEntry(Version(f"{prefix}1"), count)
+        heads.append(build_epoch(1, (), build_partition(prefix, 0), (entry,), level=level))
+    for own, other in permutations(heads):
+        gossip = CatalogGossip()
+        offered = decode_catalog(CatalogGossip().plan_catalog(other, other.partition))
+        gossip.receive_offer("other", CatalogOffer(offered, False), own)
+        catalog = gossip.plan_catalog(own, own.partition)
+        assert list_group_ids(own.partition, catalog) == (expected_id,)
+
+
+def build_sized_line(member_counts, levels):
+    line = RegionLine([build_partition(f"r{index}-c", 0) for index in range(len(levels))])
+    line.levels = levels
+    line.set_member_counts(member_counts)
+    line.heads = [
+        build_epoch(0, (), partition, clusters, level=level)
+        for partition, clusters, level in zip(line.partitions, line.clusters, levels, strict=True)
+    ]
+    return line
+
+
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="docs/reference/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("member_count", [17, pytest.param(9, marks=KNOWN_ISSUE)])
+def test_regions_agree_after_the_naming_cluster_has_shrunk(member_count):
+    line = build_sized_line([30, 20, 21], [2] * 3)
+    line.run_epochs(REFRESH_INTERVAL)
+    line.set_member_counts([member_count, 20, 21])
+    line.run_epochs(3 * REFRESH_INTERVAL)
+    assert len(set().union(*line.list_groups())) == 1
+
+
+def test_regions_at_different_levels_settle_and_agree_once_all_have_level_2():
+    line = build_sized_line([20, 21, 22, 23], [2, 1, 2, 2])
+    line.run_epochs(3 * REFRESH_INTERVAL)
+    groups = line.list_groups()
+    for _ in range(2 * REFRESH_INTERVAL):
+        line.run_epochs(1)
+        assert line.list_groups() == groups
+    line.levels = [2] * 4
+    line.run_epochs(3 * REFRESH_INTERVAL)
+    assert line.list_groups() == [{"r3-c1"}] * 4
 
 
 def test_only_the_devices_of_an_adopted_kind_choose_its_cluster():

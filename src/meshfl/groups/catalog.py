@@ -24,6 +24,9 @@ from meshfl.protocol.records import Epoch
 # An entry ages by about 2 per region that it crosses, so it reaches 128 regions in a row. That of
 # an ended cluster lasts for up to 6 weeks.
 MAX_AGE = 256
+ROUNDED_COUNT_LEVEL = 2
+# Steps of 3 to 6%, so that a few moves seldom rename a group in every region.
+SIGNIFICANT_BIT_COUNT = 5
 
 _DECODER: msgpack.Decoder[Catalog] = msgpack.Decoder(Catalog)
 
@@ -42,31 +45,51 @@ def age_catalog(catalog: Catalog, age_step: int) -> Catalog:
 
 
 def has_equal_groups(first: Catalog, second: Catalog) -> bool:
-    return [replace(e, age=0) for e in first] == [replace(e, age=0) for e in second]
+    """A region at level 1 drops `rounded_count`, which also orders the entries."""
+    first_keys, second_keys = (
+        {replace(entry, age=0, rounded_count=0) for entry in catalog} for catalog in (first, second)
+    )
+    return first_keys == second_keys
+
+
+def restrict_entries(entries: Iterable[CatalogEntry], level: int) -> list[CatalogEntry]:
+    """Return `entries` with only the fields that all nodes at protocol level `level` know."""
+    if level >= ROUNDED_COUNT_LEVEL:
+        return list(entries)
+    return [replace(entry, rounded_count=0) for entry in entries]
 
 
 def list_own_entries(partition: bytes, head: Epoch) -> list[CatalogEntry]:
-    """The size class keeps a small change of a member count from renaming a group.
-
-    `partition` has only the counts of its survey, so those of `head` take precedence.
-    """
+    """`partition` has only the counts of its survey, so those of `head` take precedence."""
     rule = decode_partition(partition)
     counts = {entry.head.cluster_id: entry.member_count for entry in head.record.clusters}
     if partition != head.partition:
         counts = {}
-    size_classes = (
-        count.bit_length() for count in map(counts.get, rule.cluster_ids, rule.member_counts)
-    )
-    return list(map(CatalogEntry, rule.cluster_ids, size_classes, compute_centroids(partition)))
+    member_counts = map(counts.get, rule.cluster_ids, rule.member_counts)
+    entries = map(_build_entry, rule.cluster_ids, member_counts, compute_centroids(partition))
+    return restrict_entries(entries, head.record.level)
+
+
+def _build_entry(cluster_id: str, member_count: int, centroid: bytes) -> CatalogEntry:
+    size_class = member_count.bit_length()
+    shift = max(0, size_class - SIGNIFICANT_BIT_COUNT)
+    return CatalogEntry(cluster_id, size_class, centroid, 0, member_count >> shift << shift)
 
 
 def merge_entries(entries: Iterable[CatalogEntry]) -> Catalog:
-    """The result does not depend on the order of `entries`."""
+    """The result does not depend on the order of `entries`.
+
+    Within a size class, an entry keeps its highest count. If it lost its group by a lower one, it
+    would travel no further, and its older copies would keep that group in the other regions.
+    """
     newest: dict[str, CatalogEntry] = {}
     for entry in sorted(entries, key=lambda entry: (entry.age, entry.size_class, entry.centroid)):
         if entry.age <= MAX_AGE:
-            newest.setdefault(entry.group_id, entry)
-    ordered = sorted(newest.values(), key=lambda entry: (-entry.size_class, entry.group_id))
+            kept_entry = newest.setdefault(entry.group_id, entry)
+            is_same_class = entry.size_class == kept_entry.size_class
+            if is_same_class and entry.rounded_count > kept_entry.rounded_count:
+                newest[entry.group_id] = replace(kept_entry, rounded_count=entry.rounded_count)
+    ordered = sorted(newest.values(), key=lambda e: (-e.size_class, -e.rounded_count, e.group_id))
     centroids = b"".join(entry.centroid for entry in ordered)
     is_near = measure_centroid_distances(centroids, centroids) < parameters.GROUP_DISTANCE
     kept: list[int] = []

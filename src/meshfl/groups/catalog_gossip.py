@@ -17,6 +17,7 @@ from meshfl.groups.catalog import (
     has_equal_groups,
     list_own_entries,
     merge_entries,
+    restrict_entries,
 )
 from meshfl.groups.wire.messages import Catalog, CatalogOffer
 from meshfl.protocol.records import Epoch
@@ -54,7 +55,7 @@ class CatalogGossip:
             # An offer may just miss one record. An older one would keep its entries from aging.
             if head.number <= neighbor.arrival_number + 1:
                 entries += neighbor.catalog
-        return encode_catalog(merge_entries(entries))
+        return encode_catalog(merge_entries(restrict_entries(entries, head.record.level)))
 
     def build_offers(
         self, epoch: Epoch, regions: Iterable[str]

@@ -24,6 +24,8 @@ class CatalogEntry(WireStruct, frozen=True):
     centroid: Centroid
     # The borders that the entry has crossed, and the intervals that it has been stored.
     age: Count = 0
+    # From level 2: the leading bits of its member count, which order the entries of a size class.
+    rounded_count: Count = 0
 
 
 Catalog = Annotated[tuple[CatalogEntry, ...], Meta(max_length=MAX_GROUP_COUNT)]
