@@ -26,7 +26,7 @@ STOP = build_entries(events.Stop(), [2], 3.5)
 def test_a_witness_may_have_run_after_its_history_ended_with_a_clean_stop(later_entries):
     epochs = build_epoch(4, [0, 1, 3, 4]) + build_epoch(5, [0, 1, 3, 4])
     verdict = verify_entries(build_history() + STOP + epochs + later_entries)
-    assert verdict.passed and "2 witness sets could not be checked" in verdict.notes[0]
+    assert verdict.status == "partial" and "2 witness sets could not be checked" in verdict.notes[0]
 
 
 def test_a_clean_stop_excuses_no_missing_witness_before_it():
@@ -65,7 +65,8 @@ def test_the_longer_of_an_archive_and_its_history_is_read(tmp_path, name, archiv
     write_histories(tmp_path, build_history(5))
     write_archive(tmp_path / name, build_history(archived_count))
     verdict = verify_histories([tmp_path])
-    assert verdict.passed and verdict.epoch_count == max(5, archived_count)
+    assert verdict.status == ("partial" if archived_count > 5 else "passed")
+    assert verdict.epoch_count == max(5, archived_count)
 
 
 def test_an_archive_of_another_run_is_refused(tmp_path):

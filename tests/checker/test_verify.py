@@ -132,7 +132,7 @@ def test_confirm_event_needs_an_epoch_after_the_restart():
 def test_votes_lost_with_a_history_tail_are_unverified():
     entries = build_history() + build_epoch(4, [0, 1]) + build_boot(2, 3)
     verdict = verify_entries(entries)
-    assert verdict.passed
+    assert verdict.status == "partial"
     assert any("quorums" in note for note in verdict.notes)
     assert "no_quorum" in get_rules(verify_entries(entries, assume_complete=True))
 
@@ -193,19 +193,20 @@ def test_liveness_after_faults_end():
 
 @pytest.mark.parametrize(
     ("lost_nodes", "expected"),
-    [([2], "passed"), ([2, 3, 4], "incomplete"), (DEVICES, "incomplete")],
+    [([2], "partial"), ([2, 3, 4], "incomplete"), (DEVICES, "incomplete")],
 )
 def test_lost_histories(tmp_path, lost_nodes, expected):
     write_histories(tmp_path, [e for e in build_history() if e.devices[0] not in lost_nodes])
     assert verify_histories([tmp_path]).status == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
 def test_a_saved_version_without_evidence_is_no_pass(tmp_path):
     entries = [entry for entry in build_history() if entry.devices[0] != 2]
     write_histories(tmp_path, entries)
     verdict = verify_histories([tmp_path])
-    assert not (verdict.passed and any("witness sets" in note for note in verdict.notes))
+    assert any("witness sets" in note for note in verdict.notes)
+    assert (verdict.passed, verdict.exit_code) == (False, 2)
+    assert "P1 to P4 hold" not in verdict.format_text()
 
 
 @pytest.mark.parametrize("torn_line", [b'{"time":3.0,"no', b'{"ti\n', b"\0" * 40])

@@ -42,7 +42,8 @@ def test_no_first_record_exists_while_only_the_proposers_node_has_the_statement(
             assert not run_rounds(simulation, 20, Propose)
         run_rounds(simulation, 30)
         check_generation(simulation)
-    check_promises(simulation)
+    verdict = verify_entries(simulation.entries, assume_complete=True)
+    assert verdict.status == ("partial" if first_level == 1 else "passed"), verdict.format_text()
 
 
 @pytest.mark.parametrize("frozen", ["fleet", "small_cluster", "other_cluster"])
@@ -108,14 +109,14 @@ def test_verify_does_not_pass_a_generation_whose_statement_may_have_been_lost(en
     assert any("1 generations could not be checked" in note for note in verdict.notes)
 
 
-def test_a_history_of_level_1_has_no_statement_and_passes_with_a_note():
+def test_a_history_of_level_1_has_no_statement_and_is_no_pass():
     with start_fleet(first_level=1) as simulation:
         run_storm(simulation)
         declare_nodes(simulation)
         check_generation(simulation)
     assert not any(type(entry.event) is Statement for entry in simulation.entries)
     verdict = verify_entries(simulation.entries, assume_complete=True)
-    assert verdict.passed and "below protocol level 2" in verdict.notes[0]
+    assert verdict.status == "partial" and "below protocol level 2" in verdict.notes[0]
 
 
 def test_a_generation_counts_the_members_without_a_signature(monkeypatch):

@@ -19,6 +19,7 @@ UNVERIFIED_CLAIM = "generations"
 def check_statements(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
     for record in (record for record in log.records.values() if record.starts_generation):
         if record.level < STATEMENT_LEVEL:
+            findings.has_unrecorded_claim = True
             findings.notes.append(
                 f"the statement for epoch {record.epoch} could not be checked, because nodes "
                 f"record none below protocol level {STATEMENT_LEVEL}"

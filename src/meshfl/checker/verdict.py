@@ -11,8 +11,9 @@ from meshfl.protocol.history import Entry
 from meshfl.protocol.regions import Region
 
 Promise = Literal["P1", "P2", "P3", "P4", "liveness"]
-Status = Literal["passed", "violated", "incomplete"]
-EXIT_CODES: dict[Status, int] = {"passed": 0, "violated": 1, "incomplete": 2}
+# The histories prove all claims if "passed", most if "partial", and too few if "incomplete".
+Status = Literal["passed", "violated", "partial", "incomplete"]
+EXIT_CODES: dict[Status, int] = {"passed": 0, "violated": 1, "partial": 2, "incomplete": 2}
 
 
 class Violation(Struct, frozen=True):
@@ -38,6 +39,11 @@ class Verdict(Struct, frozen=True):
         return self.status == "passed"
 
     @property
+    def is_mostly_proven(self) -> bool:
+        """Whether `status` is the best that a run with lost or unfinished histories can expect."""
+        return self.status in ("passed", "partial")
+
+    @property
     def exit_code(self) -> int:
         return EXIT_CODES[self.status]
 
@@ -45,6 +51,7 @@ class Verdict(Struct, frozen=True):
         headline = {
             "passed": "P1 to P4 hold",
             "violated": "VIOLATION",
+            "partial": "No violation was found, but some claims lack evidence",
             "incomplete": "The histories are too incomplete to tell",
         }[self.status]
         lines = [
@@ -59,7 +66,7 @@ class Verdict(Struct, frozen=True):
 
 
 def merge_verdicts(verdicts: list[Verdict]) -> Verdict:
-    severity_order = "passed", "incomplete", "violated"
+    severity_order = "passed", "partial", "incomplete", "violated"
     return Verdict(
         max((verdict.status for verdict in verdicts), key=severity_order.index),
         tuple(violation for verdict in verdicts for violation in verdict.violations),
@@ -100,6 +107,8 @@ class Findings:
 
     violations: dict[str, Violation] = field(default_factory=dict)
     unverified_counts: Counter[str] = field(default_factory=Counter)
+    # Some claim is of a kind for which the nodes record no evidence; a note names it.
+    has_unrecorded_claim: bool = False
     notes: list[str] = field(default_factory=list)
 
     def add_violation(

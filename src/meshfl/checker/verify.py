@@ -5,6 +5,7 @@ order, then checks the union of all nodes' events, so no safety rule compares cl
 
 A claim such as a quorum is proven, refuted or unverified. It is unverified when the missing
 evidence may have been in a lost history, or in the tail of one that ends without a Stop event.
+No verdict with an unverified claim is a pass.
 """
 
 from collections import ChainMap, defaultdict
@@ -149,7 +150,7 @@ class Generation:
 
 
 def build_verdict(evidence: Evidence, log: EpochLog, findings: Findings) -> Verdict:
-    """Histories suffice if they cover most devices, and prove most quorums and all statements."""
+    """Histories pass if they cover most devices, and prove every claim."""
     recorded = evidence.get_recorded_devices()
     rosters = {record.roster for record in log.records.values()}
     missing_count = len(recorded.union(*map(expand_ranges, rosters))) - len(recorded)
@@ -171,6 +172,8 @@ def build_verdict(evidence: Evidence, log: EpochLog, findings: Findings) -> Verd
         or findings.unverified_counts[UNVERIFIED_CLAIM]
     ):
         status = "incomplete"
+    elif findings.unverified_counts or findings.has_unrecorded_claim:
+        status = "partial"
     violations = sorted(
         findings.violations.values(),
         key=lambda violation: (

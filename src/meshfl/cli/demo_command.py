@@ -53,4 +53,4 @@ def run_demo(
     print(format_summary(summary), verdict.format_text(), sep="\n")
     print(f"Report: {html_path.absolute()}")
     check_outcome(local_fleet)
-    raise typer.Exit(verdict.exit_code)
+    raise typer.Exit(0 if verdict.is_mostly_proven else verdict.exit_code)

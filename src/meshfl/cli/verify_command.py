@@ -29,7 +29,8 @@ def run_verify(
 ) -> None:
     """Check recorded histories against the promises P1 to P4.
 
-    Exits 0 if they hold, 1 with a counterexample, 2 if the histories are too incomplete to tell.
+    Exits 0 if they hold, 1 with a counterexample, 2 if the histories lack evidence for a claim.
+    The histories of running nodes usually do.
     """
     with Console(stderr=True).status("Checking histories"):
         verdict = verify_histories(

@@ -133,7 +133,7 @@ def describe_main_labels(observer: Observer, fleet: Fleet) -> dict[str, str]:
 
 def describe_promises(verdict: Verdict) -> list[dict[str, str]]:
     checks = []
-    default_outcome = "undetermined" if verdict.status == "incomplete" else "held"
+    default_outcome = "undetermined" if verdict.status in ("partial", "incomplete") else "held"
     for promise, (name, statement) in PROMISES.items():
         messages = [found.message for found in verdict.violations if found.promise == promise]
         checks.append(
