@@ -27,6 +27,6 @@ The irradiance of all 9 substations counts as solar, in each week.
 failed, among them 10 or more of the 46 layouts of utilities, and plain titles such as `Lastgang Werk Nord` and `Account,0000000001`, which must give the result of a clean file.
 Two files that differ only in `Rückfluss` and `Werk Nord` need opposite results, so only a vocabulary separates them. It was undone.
 
-**Open.** Export that continues at night, register totals, and the other rows of the table.
+**Open.** Export that continues at night, and the other rows of the table.
 
 **Tests.** `test_any_title_of_solar_values_needs_a_flag`, `test_an_unambiguous_daily_load_needs_no_flag`.

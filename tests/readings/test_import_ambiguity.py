@@ -1,7 +1,7 @@
 """A file that allows two readings is refused with the flag for each, and no intact row changes."""
 
 from datetime import datetime
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from zoneinfo import ZoneInfo
 
 import pytest
@@ -114,6 +114,28 @@ def test_any_title_of_solar_values_needs_a_flag(
         import_loads(tmp_path, text, flag)
     assert import_loads(tmp_path, text, f"{flag} --direction export") == [-kw for kw in loads]
     assert import_loads(tmp_path, text, f"{flag} --direction import") == loads
+
+
+@pytest.mark.parametrize(
+    ("text", "flags"),
+    [
+        (
+            build_days("kW", 2 * (SOLAR_DAY_KW[-6:] + SOLAR_DAY_KW[:-6])),
+            "--time-zone America/Chicago --clock-zone UTC",
+        ),
+        (build_days("kWh", list(accumulate([100, *2 * SOLAR_DAY_KW]))), "--register-totals"),
+        (
+            build_days("Value,Unit", 2 * SOLAR_DAY_KW, ",kW")
+            + build_days("", [230] * 48, ",V").removeprefix("Time,\n"),
+            "",
+        ),
+    ],
+    ids=["another clock", "register totals", "another quantity"],
+)
+def test_solar_export_is_noticed_in_the_converted_loads(tmp_path, text, flags):
+    with pytest.raises(InputError, match=r"Rückfluss.*solar export.*--direction export"):
+        import_loads(tmp_path, f"Rückfluss\n{text}", flags)
+    assert min(import_loads(tmp_path, f"Rückfluss\n{text}", f"{flags} --direction export")) == -9
 
 
 @pytest.mark.parametrize("offset", ["Z", "+01:00", "+09:00"])

@@ -148,6 +148,18 @@ def test_a_short_issue_in_another_unit_is_ignored(is_converted, hour_count):
     assert correct_forecast(values, 100 - 5 * row)[1] == outcomes.UNIT_CHANGE
 
 
+@pytest.mark.parametrize(
+    ("later_degrees", "gap_hours", "is_converted"),
+    [(-13, 12, False), (-20, 24, False), (32, 12, True), (32, 48, True)],
+)
+def test_a_cold_spell_that_starts_in_a_gap_is_no_change_of_unit(
+    later_degrees, gap_hours, is_converted
+):
+    row = np.where(IS_FUTURE, later_degrees, 0.0)
+    row[ORIGIN + 1 - gap_hours : ORIGIN + 1] = np.nan
+    assert remove_former_units(build_single_variable(0, row)) == is_converted
+
+
 GALE_MARK = pytest.mark.xfail(strict=True, reason="without common hours, a gale resembles km/h")
 
 

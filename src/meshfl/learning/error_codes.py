@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from meshfl.learning.arrays import Floats
 from meshfl.learning.order_statistics import find_jump_rows
 from meshfl.learning.rounding import round_readings
+from meshfl.readings.register_limits import REGISTER_LIMITS_KW
 
 # A fault exceeds every other magnitude, plus _STANDBY_KW, by this factor. The sum keeps any load of
 # under 300 kW from counting as one, however small its standby load is.
@@ -21,8 +22,7 @@ _MIN_SPIKE_RATIO = 3
 # The rounding makes a steady load as exact as a code, so only its value separates them. A code is
 # the limit of a register, in kW or in tenths of one, or exceeds what a feeder carries.
 _MIN_ARBITRARY_CODE_KW = 30_000
-_REGISTER_LIMITS_KW = [999, 9999, 3276.7, 6553.5, *(2**bits - 1 for bits in (12, 13, 14))]
-_ROUNDED_LIMITS_KW = frozenset(round_readings(np.array(_REGISTER_LIMITS_KW, np.float32)).tolist())
+_ROUNDED_LIMITS_KW = frozenset(round_readings(REGISTER_LIMITS_KW).tolist())
 # This share of a scheduled load's readings has a counterpart a day or a week away.
 _MIN_RECURRING_SHARE = 0.75
 

@@ -12,6 +12,11 @@ from numpy.typing import NDArray
 from meshfl.readings.log import READING_TYPE, sort_readings
 from meshfl.readings.outliers import describe_outliers, find_outliers, is_plausible_run
 from meshfl.readings.posted import MICROSECONDS_PER_SECOND
+from meshfl.readings.register_limits import (
+    find_averaged_readings,
+    find_distant_limits,
+    find_register_limits,
+)
 from meshfl.readings.series import EMPTY_SERIES, MAX_PLAUSIBLE_LOAD_KW, Series
 
 # Steps are dense only within a block, so that a row with an outlying date costs no memory for the
@@ -215,6 +220,9 @@ def _average_steps(
 ) -> _Means:
     offsets = steps - first_step
     if not (offsets[1:] > offsets[:-1]).all():
+        if (is_limit := find_register_limits(loads)).any():
+            is_averaged = find_averaged_readings(offsets, loads, is_limit)
+            offsets, loads = offsets[is_averaged], loads[is_averaged]
         return _divide_sums(first_step, np.bincount(offsets, loads), np.bincount(offsets))
     means = np.full(offsets[-1] + 1, np.nan, np.float32)
     means[offsets] = loads
@@ -230,6 +238,11 @@ def _merge_blocks(old: _Block, new: _Block) -> _Means:
     part = slice(new.means.first_step - first_step, new.means.end_step - first_step)
     if counts[part].any():
         old_counts, new_counts = counts[part].astype(np.int64), new.counts.astype(np.int64)
+        old_means, new_means = means.values[part], new.means.values
+        is_old_omitted = find_distant_limits(old_means, new_means)
+        is_new_omitted = find_distant_limits(new_means, old_means)
+        old_counts[is_old_omitted & ~find_register_limits(new_means)] = 0
+        new_counts[is_new_omitted & ~find_register_limits(old_means)] = 0
         sums = np.where(old_counts, means.values[part], 0) * old_counts
         sums += np.where(new_counts, new.means.values, 0) * new_counts
         new = _Block(*_divide_sums(new.means.first_step, sums, old_counts + new_counts), [])

@@ -15,7 +15,7 @@ import msgspec
 from meshfl.readings.averaging import EncodedBlock, StepAverager
 from meshfl.readings.damaged_lines import DamagedLines
 
-CACHE_FORMAT_VERSION = 6
+CACHE_FORMAT_VERSION = 7
 # With fewer readings per device, parsing the file again takes under 20 ms per device.
 MIN_CACHED_READINGS = 100_000
 _HASH_BLOCK_BYTES = 1 << 18

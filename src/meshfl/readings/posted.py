@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.log import ENTRY_TYPE, Entries, Readings, join_readings
+from meshfl.readings.register_limits import find_averaged_readings, find_register_limits
 from meshfl.readings.series import MAX_PLAUSIBLE_LOAD_KW, MAX_TIMESTAMP
 
 MICROSECONDS_PER_SECOND = 1_000_000
@@ -21,6 +22,8 @@ class StepTotals(NamedTuple):
     sums: NDArray[np.float64]
     counts: NDArray[np.int64]
     newest_us: int
+    # Whether the last step has a reading at a register's limit.
+    has_final_limit: bool = False
 
     def compute_means(self) -> NDArray[np.float32]:
         return (self.sums / self.counts).astype(np.float32)
@@ -82,9 +85,9 @@ def sum_steps(runs: Iterable[Readings], step_seconds: int, step_limit: int) -> S
         if not unsummed:
             return None
         parts.append(_sum_readings(join_readings(unsummed[::-1]), step_us))
-    steps, sums, counts, _ = zip(*reversed(parts), strict=True)
+    steps, sums, counts, *_ = zip(*reversed(parts), strict=True)
     join = np.concatenate
-    return StepTotals(join(steps), join(sums), join(counts), parts[0].newest_us)
+    return parts[0]._replace(steps=join(steps), sums=join(sums), counts=join(counts))
 
 
 def measure_boundary_interval(runs: Iterable[Readings], step_seconds: int) -> int | None:
@@ -107,7 +110,12 @@ def _sum_readings(readings: Readings, step_us: int) -> StepTotals:
     is_first = np.ones(len(steps), np.bool_)
     np.not_equal(steps[1:], steps[:-1], out=is_first[1:])
     groups, steps = is_first.cumsum() - 1, steps[is_first]
+    has_final_limit = False
+    if (is_limit := find_register_limits(loads)).any():
+        has_final_limit = bool(groups[is_limit][-1] == groups[-1])
+        is_averaged = find_averaged_readings(groups, loads, is_limit)
+        groups, loads = groups[is_averaged], loads[is_averaged]
     # Unlike np.add.reduceat, np.bincount adds strictly in order, as Window.append_reading does.
     sums = np.asarray(np.bincount(groups, loads), np.float64)
     counts = np.bincount(groups)
-    return StepTotals(steps, sums, counts, int(readings["timestamp_us"][-1]))
+    return StepTotals(steps, sums, counts, int(readings["timestamp_us"][-1]), has_final_limit)

@@ -22,6 +22,9 @@ from meshfl.learning.weather.zone_weather import IssueRows
 _THRESHOLDS = {0: (1.4, 16.0), 2: (3.6**0.5, 2.0)}
 # The two temperature scales meet at -40, where real changes would pass the threshold.
 _MIN_JUMPS = {0: 10.0, 2: 0.0}
+# Across a gap, the weather itself can change. A jump must exceed the above by this much for each
+# missing hour, up to the second value, since even a day's change seldom exceeds 25 K.
+_GAP_ALLOWANCES = {0: (1.0, 15.0), 2: (0.0, 0.0)}
 # Fewer values after the jump may be one outlier of the temperature, or a squall.
 _MIN_LATER_VALUE_COUNTS = {0: 2, 2: 12}
 # For the higher of the two means. The wind's is the lower limit of Beaufort force 8, in m/s.
@@ -50,6 +53,9 @@ def remove_former_units(
             continue
         jumps = _compare_units(variable, series[changes], series[changes + 1])
         jumps *= np.maximum(*means)[changes] >= _MIN_HIGHER_MEANS[variable]
+        hourly_allowance, max_allowance = _GAP_ALLOWANCES[variable]
+        allowances = np.minimum(hourly_allowance * (np.diff(hours)[changes] - 1), max_allowance)
+        jumps *= np.abs(np.diff(series)[changes]) > _MIN_JUMPS[variable] + allowances
         if read_issue_rows:
             hour_pairs = hours[[changes, changes + 1]]
             _compare_issues(jumps, variable, read_issue_rows(variable), hour_pairs)

@@ -39,10 +39,10 @@ def _describe_overload(forecast: Forecast, peak: Peak, probability: float) -> Ov
         peak.median_kw > rating_kw,
         peak.upper_kw,
     )
-    is_excluded = abs(peak.excluded_kw) > rating_kw >= max(peak.upper_kw, -peak.trough_lower_kw)
+    is_excluded = abs(peak.unusual_kw) > rating_kw >= max(peak.upper_kw, -peak.trough_lower_kw)
     if is_excluded:
         # Only the newest reading shows this overload, which is under way.
-        is_export = peak.excluded_kw < 0
+        is_export = peak.unusual_kw < 0
     bounds_kw = [-kw for kw in forecast.lower_kw] if is_export else forecast.upper_kw
     peak_time = forecast.timestamps[bounds_kw.index(max(bounds_kw))]
     steps = zip(forecast.timestamps, forecast.lower_kw, forecast.upper_kw, strict=True)

@@ -16,6 +16,7 @@ from meshfl.readings.fleet import FLEET_FILE_NAMES, create_fleet_directory
 from meshfl.readings.importing.cleaning import Cleaner
 from meshfl.readings.importing.containers import unpack_exports
 from meshfl.readings.importing.headers import has_header
+from meshfl.readings.importing.idle_hours import has_idle_nights
 from meshfl.readings.importing.nem12 import Nem12Reader, find_nem12_delimiter
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.quality import ImportSummary, check_daily_steps, summarize_import
@@ -25,7 +26,7 @@ from meshfl.readings.importing.table_reader import TableReader
 from meshfl.readings.link_survey import NO_SURVEY
 from meshfl.readings.sources import write_metadata
 from meshfl.readings.tables import MissingHeaderError, write_csv
-from meshfl.readings.time_zones import infer_zone
+from meshfl.readings.time_zones import infer_zone, load_zone
 from meshfl.readings.topology import (
     find_summary_label,
     parse_normalized_identifiers,
@@ -76,6 +77,10 @@ def import_fleet(
             )
         report_progress("Writing the fleet")
         time_zone = options.time_zone or _choose_zone(readings, options.clock_zone)
+        for error, device_ids in readings.solar_errors:
+            table_meters = (meters[device_id] for device_id in device_ids & meters.keys())
+            if has_idle_nights(table_meters, load_zone(time_zone)):
+                raise InputError(error)
         _write_mesh(directory, list(meters), options, readings)
         summary = summarize_import(meters, readings, time_zone)
         check_daily_steps(summary, options.clock_zone)

@@ -123,14 +123,14 @@ class RemarkChecker:
                 # This is a title beside the header.
                 self._check_line(names[index], _TOPICS)
 
-    def check_solar_title(self, title: str) -> None:
-        """Refuse the `title` of values that may be solar export, even without a cue."""
-        if not (self._decided[Topic.SIGN] or self._has_direction):
-            self._refusals.add_problem(
-                f"the file says {title[:200]!r}, and its values are 0 in every night, like solar "
-                "export",
-                self._build_advice(Topic.SIGN),
-            )
+    def describe_solar_title(self, title: str) -> str:
+        """Return the error for `title` if the loads prove to resemble solar export, or else ""."""
+        if self._decided[Topic.SIGN] or self._has_direction:
+            return ""
+        return (
+            f"{self._layout.table.display_name}: the file says {title[:200]!r}, and its values are "
+            f"0 in every night, like solar export; {self._build_advice(Topic.SIGN)}"
+        )
 
     def check_cover(self, lines: list[str]) -> None:
         """Refuse the `lines` of the sheets without a table. They decide nothing, even if known."""

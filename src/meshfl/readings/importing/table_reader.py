@@ -14,7 +14,6 @@ from meshfl.readings.importing.code_columns import CodeColumn, may_hold_codes
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.damaged_rows import scan_table
 from meshfl.readings.importing.headers import open_export
-from meshfl.readings.importing.idle_hours import HourlySums
 from meshfl.readings.importing.interleaved_meters import (
     check_interleaved_meters,
     list_meter_candidates,
@@ -29,7 +28,6 @@ from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overf
 from meshfl.readings.importing.series_keys import KeyBuilder
 from meshfl.readings.importing.timestamps import is_date_like
 from meshfl.readings.series import DAY_SECONDS
-from meshfl.readings.time_zones import infer_zone, load_zone
 from meshfl.readings.topology import find_summary_label
 
 # A result of encode_text, and that of an absent column, which broadcasts to any row count.
@@ -66,7 +64,6 @@ class TableReader:
         # The sheet's name and the footers.
         self._remarks = {export.sheet_name: None}
         self._unknown_title = find_unknown_title(layout, export.sheet_name)
-        self._hourly_sums = HourlySums()
         self._meter_candidates = list_meter_candidates(layout)
         self._code_columns = {
             index: CodeColumn(table.names[index])
@@ -102,10 +99,9 @@ class TableReader:
         keys, zone = self._key_builder.list_load_keys(), self._times.unconfirmed_zone
         checker = RemarkChecker(layout, keys, zone, self._options, self._refusals)
         checker.check_remarks(list(self._remarks))
-        if self._unknown_title:
-            fleet_zone = self._options.time_zone or infer_zone(self._readings.offset_samples[-1:])
-            if self._hourly_sums.has_idle_nights(load_zone(fleet_zone)):
-                checker.check_solar_title(self._unknown_title)
+        if self._unknown_title and (error := checker.describe_solar_title(self._unknown_title)):
+            device_ids = {key.device_id for row in self._keys.values() for key in row}
+            self._readings.solar_errors.append((error, device_ids))
         for column in self._code_columns.values():
             column.check_cells(self._refusals)
         self._refusals.raise_problems()
@@ -157,8 +153,6 @@ class TableReader:
                         key, seconds[rows[group]], lengths[rows[group]]
                     )
         series = RawSeries(seconds[rows, None] + self._offsets, clocks[rows, None], values[rows])
-        if self._unknown_title:
-            self._hourly_sums.add_rows(series)
         is_overflow = self._offsets >= DAY_SECONDS + (layout.times.label == IntervalLabel.END)
         if is_overflow.any():
             # On a clock that does not change, the columns of a 25th hour are always padding.

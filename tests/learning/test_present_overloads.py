@@ -1,0 +1,31 @@
+"""An overload far above the usual daily peak is likely to continue, whatever the forecast says."""
+
+import numpy as np
+import pytest
+
+from tests.learning.support import create_buffer, create_workload
+from tests.learning.test_transients import STEPS, compute_probabilities, generate_feeder
+
+
+@pytest.mark.parametrize(("load_kw", "earlier_step_count"), [(165, 16), (350, 1)])
+def test_an_earlier_overload_does_not_hide_the_present_one(load_kw, earlier_step_count):
+    histories = [0.8 * generate_feeder(steps) for steps in STEPS]
+    for loads in histories:
+        loads[-1] = loads[-990 : earlier_step_count - 990] = load_kw
+    assert min(compute_probabilities(histories, 4, 110)) >= 0.5
+
+
+def test_the_alarm_of_a_standby_site_lasts_as_long_as_its_overload():
+    histories = [np.repeat([2.0, 400], [28 * 96 - count, count]) for count in range(1, 10)]
+    assert min(compute_probabilities(histories, 4, 120)) >= 0.5
+
+
+def test_a_pulse_at_the_start_of_a_step_is_no_overload():
+    loads = 25 + np.random.default_rng(0).normal(0, 1, (1, 14 * 96))
+    buffer = create_buffer(loads)
+    start_time = buffer.get_window(0, 1).end_step * 900
+    # Every step of this meter starts with a pulse of one minute.
+    minutes = np.arange(31)
+    buffer.add_readings(0, start_time + 60 * minutes, np.where(minutes % 15, 15, 165))
+    peak = create_workload(buffer).compute_forecast(0, None).peak
+    assert peak.compute_overload_probability(100) < 0.1
