@@ -1,17 +1,17 @@
 """Jobs that continue outside the host, as those of a slow custom model do."""
 
-from concurrent.futures import Future
 from types import SimpleNamespace
 
-from meshfl.host.jobs import JobQueue
+from meshfl.host.jobs import JobQueue, ThreadFuture
 from meshfl.protocol.effects import SignatureJob, UpdateJob
+from meshfl.protocol.workload import JobError
 
 JOB, NEXT_JOB = UpdateJob(None, 1, 0, 1), UpdateJob(None, 2, 0, 1)
 
 
 class DeferringRunner:
     def start_job(self, workload, job, devices, run_job):
-        future = Future()
+        self.future = future = ThreadFuture()
         self.finish_job = lambda: future.set_result(run_job(workload))
         return future
 
@@ -56,3 +56,18 @@ def test_a_hung_job_delays_neither_signatures_nor_a_new_workload():
         assert jobs.run_batch() == []
     runner.finish_job()
     assert len(jobs.run_batch()) == 4
+
+
+def test_jobs_fail_at_once_while_a_thread_is_past_its_timeout():
+    jobs, runner = start_batch()
+    runner.future.timeout_error, error = "no return", JobError("training raised TimeoutError")
+    assert jobs.has_work and jobs.run_batch() == [(index, "first", error) for index in range(4)]
+    assert not jobs.has_work
+    jobs.add_job(0, NEXT_JOB, "next")
+    assert jobs.run_batch() == [(0, "next", error)] and jobs.get_error(0) == "no return"
+    runner.finish_job()
+    assert jobs.has_work and jobs.run_batch() == [] and not jobs.has_work
+    jobs.add_job(0, NEXT_JOB, "next")
+    assert jobs.run_batch() == []
+    runner.finish_job()
+    assert jobs.run_batch() == [(0, "next", b"2")] and jobs.get_error(0) is None

@@ -89,6 +89,7 @@ def test_a_hung_thread_is_awaited_until_its_timeout_and_then_reported(monkeypatc
         assert jobs.is_job_running(0) and not jobs.is_job_running(1)
         await asyncio.sleep(0.01)
         assert "has not returned" in jobs.get_error(0) and not jobs.is_job_running(0)
+        finished.clear()
         release.set()
         await finished.wait()
         assert jobs.run_batch() == [(0, print, b"1")] and jobs.get_error(0) is None

@@ -1,7 +1,9 @@
 """A change of settings that the fleet cannot run is refused before it ends any chain."""
 
 import fcntl
+import os
 import sys
+import threading
 from concurrent.futures import Future
 from contextlib import suppress
 from importlib import import_module
@@ -229,8 +231,7 @@ def start_child_trial(monkeypatch, directory, statement):
 
 
 def test_a_model_that_prints_passes_in_a_child_process(monkeypatch, tmp_path):
-    finish_trial = start_child_trial(monkeypatch, tmp_path, "print('ready', flush=True)").result()
-    assert finish_trial() is None
+    assert start_child_trial(monkeypatch, tmp_path, "print('ready', flush=True)").result() is None
     assert "child_model" not in sys.modules
 
 
@@ -257,7 +258,8 @@ def test_a_trial_ends_with_its_process_and_kills_the_workers(monkeypatch, tmp_pa
     path = tmp_path / "worker.lock"
     statement = (
         f"import fcntl, time\nfile = open({str(path)!r}, 'w')\nfcntl.flock(file, fcntl.LOCK_EX)\n"
-        "if not os.fork():\n    time.sleep(300)\n    os._exit(0)"
+        f"if os.getpid() == {os.getpid()}:\n    file.close()\n"
+        "elif not os.fork():\n    time.sleep(300)\n    os._exit(0)"
     )
     assert start_child_trial(monkeypatch, tmp_path, statement).exception() is None
 
@@ -308,3 +310,14 @@ def test_a_trial_fails_if_the_imported_version_of_its_module_does(model_director
     import_module("site_models")
     (model_directory / "site_models.py").write_text(SITE_SOURCE)
     assert "restart the nodes" in wait_for_trial_error()
+
+
+def test_an_imported_version_that_hangs_fails_its_trial_and_ends(monkeypatch, model_directory):
+    model_directory.mkdir()
+    hanging_source = "    def compute_updates(self, *_):\n        while True: pass\n"
+    (model_directory / "site_models.py").write_text(SITE_SOURCE + hanging_source)
+    import_module("site_models")
+    monkeypatch.setattr(trial_process, "_run_child", lambda *_: None)
+    monkeypatch.setattr(trial_process, "compute_trial_timeout", lambda _: 0.5)
+    assert "did not finish a trial round in 0.5 s" in wait_for_trial_error()
+    wait_until(lambda: all(thread.name != "model" for thread in threading.enumerate()))

@@ -106,8 +106,8 @@ class JobQueue:
 
     @property
     def has_work(self) -> bool:
-        if (running := self._running) is None:
-            return bool(self.batches)
+        if (running := self._running) is None or self._get_timeout_error():
+            return bool(self.batches) or (running is not None and self._has_ended(running))
         return (
             isinstance(running.future, SlicedFuture)
             or self._has_ended(running)
@@ -121,10 +121,11 @@ class JobQueue:
         if running and isinstance(running.future, SlicedFuture):
             running.future.run_slice()
             return self._finish_running_batch(running) if running.future.done() else []
-        batch_size = self.workload.batch_size
+        batch_size, timeout_error = self.workload.batch_size, self._get_timeout_error()
+        is_waiting = running is not None and timeout_error is None
         # Among equally urgent jobs, fuller batches go first, then older ones.
         job = min(
-            (job for job in self.batches if not running or type(job) is SignatureJob),
+            (job for job in self.batches if not is_waiting or type(job) is SignatureJob),
             key=lambda job: (
                 _PRIORITIES.index(type(job)),
                 isinstance(job, SignatureJob) and not job.is_urgent,
@@ -132,6 +133,9 @@ class JobQueue:
             ),
         )
         devices = list(islice(self.batches[job], batch_size))
+        if timeout_error and type(job) is not SignatureJob:
+            # Each wave would otherwise wait for these devices until its own timeout.
+            return self._finish_jobs(job, devices, [TimeoutError(timeout_error)] * len(devices))
         operands = [entry[1] for entry in islice(self.batches[job].values(), batch_size)]
         run_job = partial(_isolate_errors, job=job, devices=devices, operands=operands)
         runner = None if type(job) is SignatureJob else self._runner
@@ -142,9 +146,8 @@ class JobQueue:
 
     def get_error(self, index: int) -> str | None:
         """Describe a hung thread, or a job type whose last run on `index` raised an exception."""
-        future = self._running.future if self._running else None
-        if isinstance(future, ThreadFuture) and future.timeout_error:
-            return future.timeout_error
+        if timeout_error := self._get_timeout_error():
+            return timeout_error
         for errors in self._errors.values():
             if index in errors:
                 return errors[index]
@@ -156,6 +159,10 @@ class JobQueue:
         if running is None or not isinstance(running.future, ThreadFuture):
             return False
         return running.future.timeout_error is None and index in running.devices
+
+    def _get_timeout_error(self) -> str | None:
+        future = self._running.future if self._running else None
+        return future.timeout_error if isinstance(future, ThreadFuture) else None
 
     def _has_ended(self, running: _RunningBatch) -> bool:
         """A new workload does not wait for the former model, which may hang."""

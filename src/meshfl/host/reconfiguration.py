@@ -16,9 +16,8 @@ from meshfl.protocol.workload import MODEL_ERRORS, ModelUnavailableError, Platfo
 
 WorkloadLoader = Callable[[FleetSettings], Workload]
 # Raises an exception, whose message may leave the node, if it cannot run the settings. For a trial
-# that continues elsewhere, it returns a future with that outcome. A result other than None is the
-# trial's last part, which runs on the caller's thread and raises likewise.
-TrialFuture = Future[Callable[[], None] | None]
+# that continues elsewhere, it returns a future with that outcome.
+TrialFuture = Future[None]
 TrialRunner = Callable[[FleetSettings], TrialFuture | None]
 # An import error with its advice fits.
 MAX_TRIAL_ERROR_LENGTH = 400
@@ -57,8 +56,8 @@ class Reconfiguration:
                     settings = Policy(settings=values).override_settings(self._settings)
                     self._trial = self._run_trial(settings)
             if self._trial_error is None and (self._trial is None or self._trial.done()):
-                if self._trial is not None and (finish_trial := self._trial.result()):
-                    finish_trial()
+                if self._trial is not None:
+                    self._trial.result()
                 self._trial_error = ""
         except Exception as error:
             _logger.error("cannot run the planned settings: %s", error)

@@ -1,8 +1,8 @@
 """Runs the trial of a custom model in a child process, so that no model can stop its node.
 
 For example, a model whose training never ends fails its trial after the timeout, and the node
-forecasts meanwhile. The node repeats a trial that has passed, since it may have imported an
-earlier version of the model's modules.
+forecasts meanwhile. The node repeats a trial that has passed in a thread, since it may have
+imported an earlier version of the model's modules.
 """
 
 import math
@@ -10,15 +10,14 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
-from threading import Thread
 
 import msgspec
 
 from meshfl.errors import InputError
+from meshfl.learning.model_call import ModelCall
 from meshfl.learning.registry import BUILT_IN_MODELS
 from meshfl.learning.trial import run_trial
 from meshfl.protocol.policy import compute_trial_timeout
@@ -28,39 +27,37 @@ from meshfl.protocol.settings import FleetSettings
 _MAX_MESSAGE_LENGTH = 1000
 
 
-def start_trial(settings: FleetSettings) -> Future[Callable[[], None] | None] | None:
-    """Return the future of the child's trial, or run the trial at once for a built-in model.
+def start_trial(settings: FleetSettings) -> Future[None] | None:
+    """Return the future of the trial, or run it at once for a built-in model.
 
-    The future's result repeats the trial in this process.
     A sensor then needs the memory for a second interpreter only if it has a custom model.
     """
     if settings.model in BUILT_IN_MODELS:
         run_trial(settings)
         return None
-    future: Future[Callable[[], None] | None] = Future()
+    return ModelCall(partial(_run_both_trials, settings), Future()).result
+
+
+def _run_both_trials(settings: FleetSettings) -> None:
     timeout_seconds = compute_trial_timeout(settings.round_interval_seconds)
-
-    def await_child() -> None:
-        try:
-            _run_child(settings, timeout_seconds)
-        except (InputError, OSError) as error:
-            future.set_exception(error)
-        else:
-            future.set_result(partial(_repeat_trial, settings))
-
-    # An executor's thread would delay the node's exit.
-    Thread(target=await_child, name="trial", daemon=True).start()
-    return future
-
-
-def _repeat_trial(settings: FleetSettings) -> None:
+    _run_child(settings, timeout_seconds)
+    call = ModelCall(partial(run_trial, settings), Future())
     try:
-        run_trial(settings)
+        if not call.wait_for_result(timeout_seconds):
+            call.interrupt_thread()
+            raise _build_timeout_error(settings, timeout_seconds)
+        call.result.result()
     except InputError as error:
         raise InputError(
             "the model passes its trial only in a new process; if you have changed a module "
             f"that is in use, restart the nodes: {error}"
         ) from error
+
+
+def _build_timeout_error(settings: FleetSettings, timeout_seconds: float) -> InputError:
+    return InputError(
+        f"model {settings.model!r} did not finish a trial round in {timeout_seconds:g} s"
+    )
 
 
 def _run_child(settings: FleetSettings, timeout_seconds: float) -> None:
@@ -78,9 +75,7 @@ def _run_child(settings: FleetSettings, timeout_seconds: float) -> None:
                 child.stdin.write(msgspec.msgpack.encode(settings))
             child.wait(timeout_seconds)
         except subprocess.TimeoutExpired:
-            raise InputError(
-                f"model {settings.model!r} did not finish a trial round in {timeout_seconds:g} s"
-            ) from None
+            raise _build_timeout_error(settings, timeout_seconds) from None
         finally:
             # The process group includes the model's worker processes.
             with suppress(ProcessLookupError, PermissionError):

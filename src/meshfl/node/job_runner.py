@@ -85,8 +85,15 @@ class NodeJobRunner:
         result.add_done_callback(self._wake_loop)
         call = source.model_threads.start_call(partial(_run_job, self._workload, run_job), result)
         if not call.wait_for_result(MAX_WAIT_SECONDS):
-            self._loop.call_later(THREAD_TIMEOUT_SECONDS, _report_timeout, result)
+            self._loop.call_later(THREAD_TIMEOUT_SECONDS, self._report_timeout, result)
         return result
+
+    def _report_timeout(self, result: ThreadFuture) -> None:
+        if not result.done():
+            error = f"a call of the model has not returned in {THREAD_TIMEOUT_SECONDS} s"
+            _logger.error("%s; if it hangs, restart the node", error)
+            result.timeout_error = error
+            self._schedule_slice()
 
     def _wake_loop(self, _: Future[Any]) -> None:
         # The loop is closed if the node has stopped meanwhile.
@@ -98,12 +105,6 @@ def _run_job(workload: DetachedWorkload, run_job: Callable[[Workload], T]) -> T:
     value = run_job(workload)
     workload.source.batch_size, workload.batches = workload.batch_size, []
     return value
-
-
-def _report_timeout(result: ThreadFuture) -> None:
-    if not result.done():
-        result.timeout_error = f"a call of the model has not returned in {THREAD_TIMEOUT_SECONDS} s"
-        _logger.error("%s; if it hangs, restart the node", result.timeout_error)
 
 
 def _run_slices(
