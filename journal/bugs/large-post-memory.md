@@ -17,3 +17,13 @@ commits and then marked complete, with pending readings that stay on the disk. T
 
 **Tests.** `tests/node/test_json_arrays.py`, `test_a_post_of_several_journal_rows_survives_a_restart`, and the expected failure
 `test_the_largest_post_stays_within_the_memory_budget`.
+
+**A second attempt** removed work from a copy of the node, to find what smaller buffers could gain at most (real node, 95 MB before the post, two runs each).
+
+| Removed, cumulative | Peak |
+|---|---|
+| Nothing (one run) | 113 MB |
+| The copies in the journal rows, and the doublewrite file, which holds 8 MB of copies of the commit's frames | 109 MB |
+| The window's update and the compaction | 104 to 105 MB |
+
+So no change that keeps the entries and the pending readings in memory meets the budget, and none was merged.

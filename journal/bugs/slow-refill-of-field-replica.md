@@ -15,3 +15,6 @@ checks each result against the version's hash. The budget is unchanged, and coun
 **Remains.** The refill is still bounded by the radio, and a model that changes all its bytes in each round gains nothing.
 
 **Tests.** `tests/rounds/test_version_deltas.py`.
+
+**No faster refill fits the radio budget** (computed). The expected failure asks for 95 models that do not compress within 3 rounds. At the default model's size, each relay on the path then sends 60 kB more per round,
+6 times a mean device's traffic, and a longer chain needs more in proportion: a year needs 22 MB per round, or 2.8 MB as deltas. The limit for the busiest device is 10 times the mean.
