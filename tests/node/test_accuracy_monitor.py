@@ -11,7 +11,8 @@ from meshfl.node import accuracy
 from meshfl.node.accuracy_history import AccuracyHistory
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.status import DeviceStatus
-from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
+from tests.learning.support import create_buffer, generate_loads, train_model
+from tests.node.workloads import create_workload
 
 
 def request_score(monkeypatch, workload_horizon, has_own_cluster):

@@ -283,3 +283,14 @@ def test_relocated_node_off_loopback_needs_tls_and_the_token(create_fleet, tmp_p
     for token in (None, "wrong"):
         assert get_error(NodeClient(url, token, ca_file).list_devices).status == 401
     assert get_error(fleet.get_client(0).list_devices).status is None
+
+
+def test_the_documented_range_of_a_fleet_listing_is_the_accepted_one(fleet):
+    client = fleet.get_client(0)
+    operation = json.loads(client.send_request("GET", "/openapi.json"))["paths"][
+        "/v1/fleet/versions"
+    ]
+    [bounds] = (p["schema"] for p in operation["get"]["parameters"] if p["name"] == "limit")
+    for limit, excess in (bounds["minimum"], -1), (bounds["maximum"], 1):
+        assert client.list_fleet_versions(limit)
+        assert get_error(client.list_fleet_versions, limit + excess).status == 400

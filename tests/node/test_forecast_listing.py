@@ -11,7 +11,8 @@ from aiohttp.test_utils import TestClient, TestServer
 from meshfl.node.device_status import STOPPED_STATUS
 from meshfl.node.http import forecasts
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
-from tests.learning.support import create_buffer, create_workload, generate_loads
+from tests.learning.support import create_buffer, generate_loads
+from tests.node.workloads import create_workload
 
 
 def create_application(forecasting, turns):

@@ -12,8 +12,9 @@ from aiohttp.test_utils import TestClient, TestServer
 from meshfl.client.overloads import fetch_overloads, merge_overloads
 from meshfl.client.schema import NodeOverloads, Overload
 from meshfl.node.ratings import RatingsFile
-from tests.learning.support import create_buffer, create_workload
+from tests.learning.support import create_buffer
 from tests.node.test_forecast_listing import create_application
+from tests.node.workloads import create_workload
 
 HOURS = np.arange(28 * 96) / 4 % 24
 

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from meshfl.archive.wire.messages import MAX_VERSION
+from meshfl.archive.wire.messages import MAX_LISTED_COUNT, MAX_VERSION
 from meshfl.client import certificates, enrollments, schema, weather
 from meshfl.client.node import FORWARDED_PATHS, MAX_SEQUENCE, ROUTE_PARAMETER, SEQUENCE_HEADER
 from meshfl.inspection.wire.messages import MAX_ROUTE_LENGTH
@@ -33,6 +33,8 @@ class Operation:
     # An operation with a request body is a POST.
     request: object = None
     headers: tuple[str, ...] = ()
+    # By parameter, a schema that replaces that of PARAMETERS.
+    schemas: Mapping[str, dict[str, Any]] = field(default_factory=dict)
 
     def list_query_names(self) -> tuple[str, ...]:
         return self.query + (ROUTE_PARAMETER,) * self.path.startswith(FORWARDED_PATHS)
@@ -200,6 +202,7 @@ OPERATIONS = (
         list[schema.SavedVersion],
         MESH_QUERY_ERRORS,
         query=("limit", "cluster_id", "max_version"),
+        schemas={"limit": {"type": "integer", "minimum": 1, "maximum": MAX_LISTED_COUNT}},
     ),
     Operation(
         "getFleetModel",
@@ -290,14 +293,14 @@ def build_content(body: object, components: dict[str, Any]) -> dict[str, Any]:
     return {"application/json": {"schema": body_schema}}
 
 
-def build_parameter(name: str, location: str) -> dict[str, Any]:
+def build_parameter(operation: Operation, name: str, location: str) -> dict[str, Any]:
     description, value_schema = PARAMETERS[name]
     return {
         "name": name,
         "in": location,
         "required": location == "path",
         "description": description,
-        "schema": value_schema,
+        "schema": operation.schemas.get(name, value_schema),
     }
 
 
@@ -312,12 +315,15 @@ def build_path_item(operation: Operation, components: dict[str, Any]) -> dict[st
     error_content = build_content(schema.ErrorBody, components)
     for status, description in sorted(errors.items()):
         responses[str(status)] = {"description": description, "content": error_content}
-    parameters = [build_parameter(name, "path") for name in re.findall(r"{(\w+)}", operation.path)]
-    parameters += [build_parameter(name, "header") for name in operation.headers]
+    parameters = [
+        build_parameter(operation, name, "path") for name in re.findall(r"{(\w+)}", operation.path)
+    ]
+    parameters += [build_parameter(operation, name, "header") for name in operation.headers]
+    parameters += [build_parameter(operation, name, "query") for name in query_names]
     item = {
         "operationId": operation.operation_id,
         "summary": operation.summary,
-        "parameters": parameters + [build_parameter(name, "query") for name in query_names],
+        "parameters": parameters,
         "responses": responses,
     }
     if operation.request is None:
