@@ -12,7 +12,8 @@ from meshfl.admin import delivery, enrollment, gateways
 from meshfl.admin.regional_changes import RegionalChanges, read_unpublished
 from meshfl.admin.registry import read_registry
 from meshfl.errors import InputError, MeshflError
-from meshfl.launcher.fault_commands import BlockPeers
+from meshfl.faults.actions import NodeConditions
+from meshfl.launcher.fault_commands import ApplyConditions, BlockPeers
 from meshfl.node.addresses import allocate_ports
 from tests.support.commands import revoke_devices, run_command, run_json
 from tests.support.waiting import wait_until
@@ -109,12 +110,51 @@ def test_a_gateway_that_does_not_respond_is_an_error(create_towns, command):
     assert result.exit_code == 2 and "no running node was reached" in result.output
 
 
+def write_weather(fleet):
+    path, hour = fleet.directory / "weather.csv", f"{datetime.now(UTC):%Y-%m-%dT%H}:00:00Z"
+    path.write_text(f"issue_time,timestamp,temperature_c\n{hour},{hour},7\n")
+    return path
+
+
+def test_weather_goes_to_a_node_that_can_store_it(create_towns):
+    fleet = create_towns([4], 4)
+    fleet.start_all()
+    fleet.wait_for_new_version(*range(4))
+    fleet.send_command(0, ApplyConditions(NodeConditions(is_disk_full=True)))
+    assert fleet.get_entry(0).api_url not in fleet.run_command(
+        "fleet", "weather", write_weather(fleet)
+    )
+    wait_until(lambda: all(fleet.get_client(node).get_weather().zones for node in range(1, 4)))
+
+
+def test_weather_after_an_interrupted_rotation_names_the_remedy(create_towns):
+    fleet = create_towns([3], 3)
+    # As on their own machines, the nodes see no file that the command writes.
+    copy = shutil.copytree(fleet.state, fleet.directory / "deployed")
+    for node in range(3):
+        fleet.start_node(node, config=copy / f"node-{node}/node.toml")
+    fleet.wait_for_new_version(*range(3))
+    publish_regions = RegionalChanges.publish_regions
+    command = "fleet", "weather", write_weather(fleet), "--state", fleet.state
+
+    def interrupt_introduction(changes, *arguments, **options):
+        if len(read_registry(fleet.state).changes) > 1:
+            raise KeyboardInterrupt
+        return publish_regions(changes, *arguments, **options)
+
+    with patch.object(RegionalChanges, "publish_regions", interrupt_introduction):
+        assert run_command("ca", "rotate", "--state", fleet.state).exit_code
+    with pytest.raises(MeshflError, match="meshfl device publish"):
+        run_command(*command)
+    fleet.run_command("device", "publish")
+    assert run_command(*command).exit_code == 0
+
+
 def test_weather_goes_to_a_node_of_the_majority(create_towns):
     fleet = create_towns([4], 4)
     fleet.start_all()
     isolate_node(fleet, 0, range(1, 4))
-    path, hour = fleet.directory / "weather.csv", f"{datetime.now(UTC):%Y-%m-%dT%H}:00:00Z"
-    path.write_text(f"issue_time,timestamp,temperature_c\n{hour},{hour},7\n")
+    path = write_weather(fleet)
     assert fleet.get_entry(0).api_url not in fleet.run_command("fleet", "weather", path)
     wait_until(lambda: all(fleet.get_client(node).get_weather().zones for node in range(1, 4)))
     output = fleet.run_command("fleet", "weather", path, "--url", fleet.get_entry(0).api_url)

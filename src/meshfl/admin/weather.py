@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
@@ -28,6 +28,8 @@ from meshfl.weather.signatures import (
 from meshfl.weather.wire.messages import Issue
 
 PARALLEL_REQUEST_COUNT = 16
+# Without URLs, another node of its region replaces a gateway that could not store the weather.
+MAX_ATTEMPT_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -58,16 +60,35 @@ def publish_weather(
 
     Raise MeshflError unless a gateway has stored the issues.
     """
+    directory, failed_urls = Path(state_directory), set[str]()
+    for _ in range(1 if urls else MAX_ATTEMPT_COUNT):
+        result = _publish_file(directory, Path(path), urls, failed_urls)
+        if not (new_urls := {error.url for error in result.errors if error.status} - failed_urls):
+            break
+        failed_urls |= new_urls
+    if not result.urls:
+        from meshfl.admin.regional_changes import read_unpublished
+
+        # The nodes may lack the key of an interrupted rotation.
+        advice = "run `meshfl device publish`, and " * bool(read_unpublished(directory))
+        raise MeshflError(
+            f"no node has stored the weather, so {advice}repeat the command: {result.errors[0]}"
+        )
+    return result
+
+
+def _publish_file(
+    directory: Path, path: Path, urls: Sequence[str], avoided_urls: Container[str]
+) -> WeatherPublication:
     # meshfl.api imports this module, and these would add 0.3 s to every client.
     from meshfl.admin.borders import find_separated_regions, list_adjacent_regions
     from meshfl.admin.mesh_graph import iterate_specs
     from meshfl.admin.registry import list_region_names, open_operator_state, read_registry
     from meshfl.readings.weather_file import check_zones, read_weather_file
 
-    directory, path = Path(state_directory), Path(path)
     first_region, *other_regions = list_region_names(directory)
     with open_operator_state(directory, first_region) as state:
-        infos, errors = query_gateways(directory, urls)
+        infos, errors = query_gateways(directory, urls, avoided_urls)
         issues = read_weather_file(path, _find_newest_forecast_times(list(infos.values())))
         registries = chain([state.registry], (read_registry(directory, n) for n in other_regions))
         device_zones, adjacent_regions, node_regions = set(), {}, dict[str, str]()
@@ -87,8 +108,7 @@ def publish_weather(
             sign_payload = replace(state.authority, region_name="").sign_payload
             errors += _post_issues(infos, selections, sign_payload)
     failed_urls = {error.url for error in errors}
-    if not (stored_urls := [client.url for client in infos if client.url not in failed_urls]):
-        raise MeshflError(f"no node has stored the weather, so repeat the command: {errors[0]}")
+    stored_urls = [client.url for client in infos if client.url not in failed_urls]
     nodes = (info.node for client, info in infos.items() if client.url in stored_urls)
     # A node that another copy of the state directory has enrolled may be in any region.
     starts = (
@@ -146,7 +166,7 @@ def select_new_issues(issues: Sequence[Issue], info: WeatherInfo) -> list[Issue]
 
 
 def query_gateways(
-    state_directory: Path, urls: Sequence[str]
+    state_directory: Path, urls: Sequence[str], avoided_urls: Container[str] = ()
 ) -> tuple[dict[NodeClient, WeatherInfo], list[NodeError]]:
     """Return the gateways, and an error for each URL or region that has none."""
     clients = connect_fleet(state_directory, urls=urls).nodes
@@ -165,9 +185,12 @@ def query_gateways(
             failures[client] = error
         return None
 
+    def rank_gateway(pair: tuple[NodeClient, WeatherInfo]) -> tuple[bool, bool]:
+        return pair[1].reaches_majority, pair[0].url not in avoided_urls
+
     for group in groups.values():
         if reached := select_nodes(group, reach_node, lambda pair: pair[1].reaches_majority):
-            infos.update([max(reached, key=lambda pair: pair[1].reaches_majority)])
+            infos.update([max(reached, key=rank_gateway)])
         else:
             errors.append(failures[group[0]])
     return infos, errors
