@@ -38,7 +38,8 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [A serving path with a mean, quantiles and a reaction to faults](serving-path.md)
 - [One serving path, without screening rules](serving-without-rules.md)
 - [Tests that changed with the serving path](forecast-tests-replaced.md)
-- [Single households do not follow a step (open)](household-steps.md)
+- [Steps of a single household](household-steps.md)
+- [The known forecast failures, without new parameters](known-forecast-failures.md)
 - [The expected load follows the served median](expected-load.md)
 - [Prediction intervals](intervals.md)
 - [A private weather correction after the network](weather-correction.md)

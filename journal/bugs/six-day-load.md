@@ -1,6 +1,6 @@
 # A load from Monday to Saturday is forecast on the second Sunday
 
-**Open.** Found by an independent test of the forecasts (`six_day_load_forecast_on_second_sunday`).
+Found by an independent test of the forecasts (`six_day_load_forecast_on_second_sunday`).
 It got 79 to 104 kW for 10 kW. Later Sundays are right. A load of ten hours is also missed for the first hour of its third Saturday.
 
 **Cause.** Saturday and Sunday share a day type, so two Saturdays outvote one Sunday, which is removed as an episode or lies outside the band. The fix
@@ -25,4 +25,7 @@ The last two also forecast 5 kW for 100 kW on a daily timer that had skipped one
 
 **Test.** `test_a_six_day_load_is_absent_on_the_second_sunday` in `tests/learning/test_scheduled_loads.py`.
 
-**Since then,** the [analog network](../serving-without-rules.md) has replaced this rule. The second Sunday is still forecast as a working day.
+**Since then,** the [analog network](../serving-without-rules.md) has replaced this rule. It forecast the second Sunday as a working day too.
+
+**Fix.** The six-day load is the likelier of the two, since the pump must skip exactly its first Sunday. So [the inferred schedule](../known-forecast-failures.md#idle-days) gives the idle day 75%,
+and `upper_kw` keeps the working load. It applies once the second Saturday's work has ended.

@@ -88,11 +88,9 @@ def test_a_load_that_equals_a_code_is_a_fresh_reading():
     assert workload.get_sensor_status(0) == workload.get_sensor_status(1)
 
 
-@pytest.mark.parametrize(
-    ("columns", "is_removed"), [([90], True), ([99], False), ([80, 90], False)]
-)
+@pytest.mark.parametrize(("columns", "is_removed"), [([90], True), ([99], True), ([80, 90], False)])
 @pytest.mark.parametrize("spike_kw", [40, -40])
-def test_only_a_single_spike_that_has_ended_is_a_gap(columns, is_removed, spike_kw):
+def test_only_a_single_spike_is_a_gap(columns, is_removed, spike_kw):
     values = np.full((1, 110), np.nan, np.float32)
     values[0, :100] = 10
     values[0, columns] = spike_kw

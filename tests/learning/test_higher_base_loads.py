@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from meshfl.learning.gain_steps import remove_gain_steps
 from tests.learning.test_forecast_faults import forecast_histories
 from tests.learning.test_household_steps import generate_households
 
@@ -26,3 +27,11 @@ def test_a_higher_standby_load_does_not_multiply_the_working_load():
     loads[:, int(32.8 * 96) :] += 4
     loads *= random.normal(1, 0.1, shape)
     assert forecast_histories(loads, "local")[:, 0].mean(axis=1).max() < 1.7 * 86
+
+
+@pytest.mark.parametrize("hours", [2, 4, 9])
+def test_a_young_added_load_is_no_factor(hours):
+    loads = generate_households()
+    loads[:, -4 * hours :] += 1
+    loads *= np.random.default_rng(1).normal(1, 0.03, loads.shape)
+    assert remove_gain_steps(np.float32(loads), np.full(len(loads), 21 * 96 - 1), 96)[1] == {}

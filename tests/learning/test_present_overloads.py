@@ -29,3 +29,10 @@ def test_a_pulse_at_the_start_of_a_step_is_no_overload():
     buffer.add_readings(0, start_time + 60 * minutes, np.where(minutes % 15, 15, 165))
     peak = create_workload(buffer).compute_forecast(0, None).peak
     assert peak.compute_overload_probability(100) < 0.1
+
+
+def test_an_earlier_overload_does_not_hide_a_moderate_one():
+    histories = [generate_feeder(steps) for steps in STEPS]
+    for loads in histories:
+        loads[-1] = loads[-990:-974] = 165
+    assert min(compute_probabilities(histories, 4, 110)) >= 0.1

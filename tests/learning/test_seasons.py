@@ -121,3 +121,22 @@ def test_a_solar_site_that_resumes_with_an_outage_keeps_its_export(resumed_count
 
 def test_a_low_day_after_the_gap_keeps_the_export_of_a_solar_site():
     assert compute_export_probability(60, load_factor=0.1) >= 0.1
+
+
+@pytest.mark.parametrize(("resume_day", "is_kept"), [(53, True), (210, False)])
+def test_only_a_gap_of_months_makes_a_dull_day_a_new_season(resume_day, is_kept):
+    days = np.arange((resume_day + 1) * 96) / 96
+    loads = 40 - np.where(days < 28, 130, 20) * np.maximum(-np.cos(2 * np.pi * days), 0)
+    loads *= np.random.default_rng(0).normal(1, 0.02, len(loads))
+    loads[28 * 96 : resume_day * 96] = np.nan
+    forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
+    assert (forecast.peak.compute_overload_probability(70) >= 0.1) == is_kept
+
+
+def test_a_shop_with_a_solar_plant_keeps_its_working_days_in_a_new_season():
+    def compute_loads(days):
+        solar = np.where(days < 28, 50, 5) * np.maximum(-np.cos(2 * np.pi * days), 0)
+        return np.where((days % 7 < 5) & (np.abs(days % 1 - 0.5) < 0.2), 150, 20) - solar
+
+    actual, expected = forecast_next_day(compute_loads, 900, 215, 2)
+    assert max(actual) > 0.6 * expected.max()

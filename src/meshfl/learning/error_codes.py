@@ -8,7 +8,7 @@ of scale: to it, a daily code is a timer.
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats
+from meshfl.learning.arrays import Floats, count_steps
 from meshfl.learning.order_statistics import find_jump_rows
 from meshfl.learning.rounding import round_readings
 from meshfl.readings.register_limits import REGISTER_LIMITS_KW
@@ -72,13 +72,21 @@ def _select_faults(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -
 
 
 def remove_lone_spikes(values: Floats) -> None:
-    """Edit `values`, [device, step]: an ended reading far above all others of its row is a gap.
+    """Edit `values`, [device, step]: a reading far above all others of its row is a gap.
 
     The bound of a forecast excludes that load anyway, but it would pass for a sign of a step.
     """
     magnitudes, rows = np.fmax(np.abs(values), 0), np.arange(len(values))
     columns = magnitudes.argmax(axis=1)
     peaks, magnitudes[rows, columns] = magnitudes[rows, columns], 0
-    for row in np.flatnonzero(peaks > _MIN_SPIKE_RATIO * magnitudes.max(axis=1)):
-        if magnitudes[row, columns[row] :].any():
-            values[row, columns[row]] = np.nan
+    next_peaks = magnitudes.max(axis=1)
+    for row in np.flatnonzero((peaks > _MIN_SPIKE_RATIO * next_peaks) & (next_peaks > 0)):
+        values[row, columns[row]] = np.nan
+
+
+def remove_lone_zeros(values: Floats, is_repeat: NDArray[np.bool_] | None) -> None:
+    """Edit `values`, [device, step]: the only 0 of a row is a gap, and so are its repeats."""
+    is_zero = values == 0
+    zero_counts = count_steps(is_zero if is_repeat is None else is_zero & ~is_repeat)
+    is_lone = (zero_counts == 1) & (np.abs(values) > 0).any(axis=1)
+    values[is_zero & is_lone[:, None]] = np.nan

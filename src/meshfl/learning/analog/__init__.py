@@ -7,6 +7,6 @@ state, fits nothing ahead of a forecast, and computes each row of a batch from t
     forecast_loads(load_pretrained_parameters(), batch, horizon=4)
 
 Forecasts: windows.py -> history.py -> analogs.py, pairs.py, experts.py -> inputs.py -> network.py.
-Serving then applies calibration.py and mixture.py, which no cluster trains.
+Serving then applies calibration.py, floors.py and mixture.py, which no cluster trains.
 Training: events.py -> examples.py -> loss.py -> optimizer.py, all driven by pretraining.py.
 """

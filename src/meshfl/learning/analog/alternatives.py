@@ -11,7 +11,13 @@ from meshfl.learning.analog.daytime import DAYTIME_FEATURE_COUNT, measure_daytim
 from meshfl.learning.analog.durations import compute_survival
 from meshfl.learning.analog.experts import Regressions, SameDays
 from meshfl.learning.analog.history import History, clip_scaled_loads
-from meshfl.learning.analog.reductions import compute_mean, fill_missing, sum_spans
+from meshfl.learning.analog.idle_days import infer_schedule
+from meshfl.learning.analog.reductions import (
+    compute_mean,
+    compute_quantiles,
+    fill_missing,
+    sum_spans,
+)
 from meshfl.learning.analog.windows import Indexes
 from meshfl.learning.arrays import Floats, count_steps
 
@@ -19,9 +25,11 @@ from meshfl.learning.arrays import Floats, count_steps
 # For one that is no fault: the baseline plus the newest residual, and plus a recurring one.
 # Last, for one that follows the daylight: the usual load plus that deviation.
 ALTERNATIVE_COUNT = 5
-# The newest residual counts if its load is within these multiples of the 99.5% quantile's
-# magnitude. A lower load hides no overload, and a higher one is a fault.
+# The newest residual counts if its load is within these multiples of the usual peak. A lower load
+# hides no overload, and a higher one is a fault.
 _NEW_PEAK_RATIOS = 1.15, 3
+# The usual peak is at most this quantile of the daily peaks.
+_USUAL_PEAK_LEVEL = 0.85
 # A residual recurs if it is reached in each of the newest 3 windows of 4 steps.
 _RECURRENCE_SHAPE = 3, 4
 # A residual under this multiple of the usual one is noise, which the network's interval describes.
@@ -48,6 +56,8 @@ class Alternatives(NamedTuple):
     daytime_levels: Floats
     # [row, lead]: the probability that a new outage has ended. No deviation ends sooner.
     max_ended_shares: Floats
+    # [row, lead]: the error of a forecast that contradicts the Schedule, or 0 without one.
+    schedule_errors: Floats
 
 
 def omit_alternatives(leads: Indexes) -> Alternatives:
@@ -67,7 +77,8 @@ def build_alternatives(
     spreads = fill_missing(compute_mean(np.sqrt(np.abs(days[:, :-1]).mT, order="C")) ** 2)
     spreads += compute_mean(spreads)[:, None] / 5 + _MIN_SPREAD
 
-    peaks = np.sinh(np.abs(regressions.quantiles).max(0)) + _MIN_SPREAD
+    loads = history.scaled_loads[:, :stop].reshape(days.shape)
+    peaks = _estimate_usual_peaks(loads, regressions.quantiles) + _MIN_SPREAD
     peak_ratios = np.sinh(np.abs(history.newest)) / peaks
     is_new_peak = peak_ratios.clip(*_NEW_PEAK_RATIOS) == peak_ratios
     recent = fill_missing(residuals[:, -np.prod(_RECURRENCE_SHAPE) :])
@@ -81,19 +92,26 @@ def build_alternatives(
     levels[offsets.any(1) | (history.newest[:, 0] == 0) & (recent[:, -1] != 0)] = 1
 
     usual = np.sinh(np.stack([same_days.typical, same_days.recent], -1))
-    loads = history.scaled_loads[:, :stop].reshape(days.shape)
     daytime = measure_daytime(history.windows, loads, days, spreads, leads)
-    # After a long gap, the usual day of a site that generates is that of another season.
-    is_generating = (history.scales < 0) | (regressions.quantiles[0, :, 0] < 0)
-    reading_counts = count_steps(np.isfinite(days[:, -_SEASON_DAY_COUNT:]))
-    is_known = ~is_generating | (count_steps(reading_counts > 0) >= _SEASON_DAY_COUNT / 2)
-    # But neither an outage nor under half a day of readings shows a season.
-    is_known |= (history.newest[:, 0] == 0) | (reading_counts.sum(1) < day_steps / 2)
+    # After a long gap, an export beyond the usual one shows a new season, which does not end.
+    signs = np.sign(history.scales)[:, None]
+    lowest, usual_lowest = (
+        np.fmin.reduce(signs * values[:, -day_steps:], 1)
+        for values in (history.scaled_loads[:, :stop], baseline)
+    )
+    day_counts = count_steps(np.isfinite(days[:, -_SEASON_DAY_COUNT:]).any(2))
+    is_known = ~(lowest < np.minimum(usual_lowest, 0)) | (day_counts >= _SEASON_DAY_COUNT / 2)
     profile = np.sinh(regressions.profile)[..., None]
     medians = np.concatenate(
         [usual, profile + offsets[:, None], profile + daytime.offsets[..., None]], 2
     )
     distances = np.sinh(same_days.typical[..., None] + same_days.deviations) - usual[..., :1]
+    schedule = infer_schedule(history, leads)
+    errors = schedule.idle_loads - usual[..., 0]
+    # On a day off, the usual load is the idle one.
+    errors[schedule.is_day_off] *= -1
+    medians[schedule.is_day_off, 0] = schedule.idle_loads[schedule.is_day_off]
+    distances[schedule.is_day_off] = 0
     features = [
         *_describe_residuals(days, spreads),
         np.arcsinh(offsets / peaks),
@@ -107,7 +125,17 @@ def build_alternatives(
         levels * is_known,
         daytime.levels * is_known,
         1 - compute_survival(0, (leads - 0.5) * 24 / day_steps, is_outage=True).astype(np.float32),
+        fill_missing(errors * (schedule.is_resuming | schedule.is_day_off)),
     )
+
+
+def _estimate_usual_peaks(loads: Floats, quantiles: Floats) -> Floats:
+    """Return [row, 1]: the magnitude of the 99.5% quantile, unless a few earlier days cause it."""
+    day_peaks = np.fmax.reduce(np.abs(loads[:, :-1]), 2)
+    (usual_peaks,) = compute_quantiles(day_peaks, [_USUAL_PEAK_LEVEL])
+    # The previous day keeps the peak of a lasting step.
+    limits = np.fmax(usual_peaks, day_peaks[:, -1])[:, None]
+    return np.asarray(np.fmin(np.sinh(np.abs(quantiles).max(0)), limits))
 
 
 def _describe_residuals(days: Floats, spreads: Floats) -> list[Floats]:

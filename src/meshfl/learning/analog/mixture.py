@@ -3,7 +3,8 @@
 The network forecasts one outcome: a deviation persists, or it was a fault. While a deviation is
 under way, a perceptron gives the probability of each alternative (alternatives.py) that lies far
 from that forecast or follows the daylight. The mean and the quantiles are then those of the
-mixture. All other forecasts stay exactly as they are.
+mixture. The usual load also has a lowest probability where the network contradicts the schedule of
+idle_days.py. All other forecasts stay exactly as they are.
 mixture_training.py fits the perceptron, and no cluster changes it.
 """
 
@@ -28,7 +29,7 @@ MIXTURE_PATH = Path(__file__).with_name("mixture.safetensors")
 # The components are the network and the alternatives. One more output takes the outliers of
 # training that none of them explains.
 _COMPONENT_COUNT = 1 + ALTERNATIVE_COUNT
-_USUAL_COMPONENTS = slice(1, 3)
+_TYPICAL_COMPONENT, _USUAL_COMPONENTS = 1, slice(1, 3)
 # The analogs of these days show whether the load has lately been nearer the network or the usual.
 _COMPARED_ANALOGS = np.array([1, 2, 3, 7, 14, 21]) - 1
 _FEATURE_COUNT = LEAD_FEATURE_COUNT + RESIDUAL_FEATURE_COUNT
@@ -52,6 +53,9 @@ _MIN_SEPARATION = 0.5
 _MAX_LOAD_RATIO = 30
 # A probability fades out below twice this, the level of a bound, so a rare fault moves no mean.
 _MIN_PROBABILITY = np.float32(0.05)
+# The lowest probability of the usual load where the network contradicts the inferred schedule. It
+# applies from this share of the error of a wrong day type on, and fully from twice that.
+_SCHEDULE_PROBABILITY, _MIN_ERROR_SHARE = np.float32(0.75), 0.25
 # Equally likely points of a component, in units of the distance from its median to a bound.
 _POINT_COUNT = 25
 _POINTS = np.array([NormalDist().inv_cdf((i + 0.5) / _POINT_COUNT) for i in range(_POINT_COUNT)])
@@ -68,30 +72,46 @@ def load_mixture() -> Parameters:
 
 def mix_alternatives(loads: Floats, inputs: Inputs) -> None:
     """Edit `loads`, the result of apply_network."""
-    if not (levels := compute_mixing_levels(inputs)).any():
+    levels = compute_mixing_levels(inputs)
+    if not (levels.any() or inputs.schedule_errors.any()):
         return
     components = stack_components(loads, inputs)
     priors = compute_priors(components, inputs.daytime_levels)
-    if not len(rows := np.flatnonzero(levels * priors[..., 1:].any(axis=(1, 2)))):
+    weights = np.zeros_like(priors)
+    if len(rows := np.flatnonzero(levels * priors[..., 1:].any(axis=(1, 2)))):
+        weights[rows] = _weigh_alternatives(components[rows], priors[rows], inputs, rows)
+        weights *= levels[:, None, None]
+    errors = inputs.schedule_errors
+    distances = loads[..., MEAN] - components[..., _TYPICAL_COMPONENT, 0]
+    error_shares = distances * errors / (errors**2 + MIN_WIDTH**2)
+    min_shares = _SCHEDULE_PROBABILITY * (error_shares / _MIN_ERROR_SHARE - 1).clip(0, 1)
+    other_shares = np.maximum(1 - weights[..., _TYPICAL_COMPONENT], np.float32(1e-20))
+    factors = np.minimum((1 - min_shares) / other_shares, 1)
+    weights *= factors[..., None]
+    weights[..., _TYPICAL_COMPONENT] += 1 - factors
+    weights[..., 0] = 1 - weights[..., 1:].sum(-1)
+    rows, leads = (weights[..., 0] < 1).nonzero()
+    if not len(rows):
         return
-    components = components[rows]
+    weights, components = weights[rows, leads], components[rows, leads]
+    means = np.vecdot(components, _SWANSON_WEIGHTS)
+    means[:, 0] = loads[rows, leads, MEAN]
+    loads[rows, leads, MEAN] = np.vecdot(weights, means)
+    loads[rows, leads, MEDIAN:] = compute_mixture_quantiles(components, weights)
+
+
+def _weigh_alternatives(
+    components: Floats, priors: Floats, inputs: Inputs, rows: Indexes
+) -> Floats:
+    """Return [row, lead, component], for `rows` of `inputs`. The network's weight is undefined."""
     features = describe_components(components, inputs, rows)
-    weights = compute_weights(load_mixture(), features, priors[rows])[0][..., :-1]
+    weights = compute_weights(load_mixture(), features, priors)[0][..., :-1]
     weights /= np.maximum(weights.sum(-1, keepdims=True), np.float32(1e-20))
     ended_shares = weights[..., _USUAL_COMPONENTS].sum(-1) + np.float32(1e-20)
     factors = np.minimum(inputs.max_ended_shares[rows] / ended_shares, 1)
     weights[..., _USUAL_COMPONENTS] *= factors[..., None]
     shares = weights[..., 1:].sum(-1, keepdims=True)
-    weights[..., 1:] *= levels[rows, None, None] * (shares / _MIN_PROBABILITY - 1).clip(0, 1)
-    weights[..., 0] = 1 - weights[..., 1:].sum(-1)
-    indexes, leads = (weights[..., 0] < 1).nonzero()
-    if not len(indexes):
-        return
-    rows, weights, components = rows[indexes], weights[indexes, leads], components[indexes, leads]
-    means = np.vecdot(components, _SWANSON_WEIGHTS)
-    means[:, 0] = loads[rows, leads, MEAN]
-    loads[rows, leads, MEAN] = np.vecdot(weights, means)
-    loads[rows, leads, MEDIAN:] = _compute_mixture_quantiles(components, weights)
+    return np.asarray(weights * (shares / _MIN_PROBABILITY - 1).clip(0, 1))
 
 
 def compute_mixing_levels(inputs: Inputs) -> Floats:
@@ -169,7 +189,7 @@ def _measure_separations(components: Floats) -> Floats:
     return np.asarray(distances / (widths + MIN_WIDTH))
 
 
-def _compute_mixture_quantiles(components: Floats, weights: Floats) -> Floats:
+def compute_mixture_quantiles(components: Floats, weights: Floats) -> Floats:
     """Return [forecast, median or lower or upper]. `weights` is [forecast, component]."""
     medians, lowers, uppers = move_last_axis(components)[..., None]
     rises, falls = uppers - medians, medians - lowers
@@ -179,7 +199,7 @@ def _compute_mixture_quantiles(components: Floats, weights: Floats) -> Floats:
     sizes = np.abs(_POINTS)
     sizes = np.where(sizes < 1, np.expm1(skews * np.minimum(sizes, 1)) / np.expm1(skews), sizes)
     points = medians + sizes * np.where(_POINTS > 0, rises, -falls)
-    points = points.reshape(len(points), _COMPONENT_COUNT * _POINT_COUNT)
+    points = points.reshape(len(points), -1)
     order = points.argsort(kind="stable")
     totals = np.take_along_axis(weights, order // _POINT_COUNT, 1).cumsum(1) / _POINT_COUNT
     ranks = (totals[:, None] < _QUANTILE_LEVELS[:, None]).sum(2)

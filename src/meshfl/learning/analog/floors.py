@@ -1,0 +1,113 @@
+"""Lower limits of the mean and of the interval's width, which the device's own history shows.
+
+For example, bursts of 50 times the base load in 4% of the time hold two thirds of the energy. No
+quantile shows them, and the calibration moves the mean by only a few widths of the interval.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from meshfl.learning.analog.experts import Regressions
+from meshfl.learning.analog.history import History
+from meshfl.learning.analog.levels import divide_sizes
+from meshfl.learning.analog.reductions import (
+    compute_mean,
+    compute_median,
+    compute_quantiles,
+    count_values,
+    fill_missing,
+    move_last_axis,
+)
+from meshfl.learning.analog.windows import Indexes
+from meshfl.learning.arrays import Floats
+
+# A burst exceeds the baseline by this multiple of the range from the 10% to the 90% quantile.
+_MIN_BURST_RANGES = 3
+# Bursts count up to this multiple of their median load over blocks of this many days, so faults in
+# under half of the blocks add nothing. They must occur in this many blocks.
+_MAX_BLOCK_RATIO, _BLOCK_DAYS, _MIN_BLOCK_COUNT = 2, 3, 3
+# The noise is measured on this many of the newest steps, or on a day.
+_NOISE_STEPS = 168
+# It counts as normal up to this ratio of its 95% quantile to its median, whose ideal is 2.9.
+_MAX_TAIL_RATIO = 3.6
+# In units of the scale. Wider changes are those of appliances that switch, which are predictable.
+_MAX_NOISE_WIDTH = 0.3
+# For normal noise, the 90% quantile over the median magnitude of a second difference.
+_NOISE_FACTOR = np.float32(1.2816 / 0.6745 / 6**0.5)
+
+
+class Floors(NamedTuple):
+    """Loads are in units of the scale."""
+
+    # [row, lead]: the mean load of the bursts, and the baseline.
+    burst_loads: Floats
+    usual_loads: Floats
+    # [row]: the 90% quantile of the newest noise if that is normal, or else 0.
+    noise_widths: Floats
+
+
+def omit_floors(leads: Indexes) -> Floors:
+    """Return empty arrays, for a caller that applies only the network."""
+    return Floors._make([np.empty((*leads.shape, 0), np.float32)] * len(Floors._fields))
+
+
+def measure_floors(history: History, regressions: Regressions, leads: Indexes) -> Floors:
+    stop, day_steps = history.windows.origin_column + 1, history.windows.day_steps
+    loads = history.scaled_loads[:, :stop]
+    residuals = loads - np.sinh(history.past_loads - regressions.anomalies)
+    return Floors(
+        _estimate_burst_loads(residuals, regressions, leads, day_steps),
+        np.sinh(regressions.profile),
+        # The loads also have the curvature of their profile, and the residuals its noise.
+        np.minimum(*(_estimate_noise_widths(values, day_steps) for values in (loads, residuals))),
+    )
+
+
+def apply_floors(loads: Floats, floors: Floors) -> None:
+    """Edit `loads`, the result of apply_network."""
+    means, medians, lowers, uppers = move_last_axis(loads)
+    # An outage or a lower load also lowers the bursts and the noise.
+    shares = np.minimum(divide_sizes(medians, floors.usual_loads), 1)
+    min_means = np.minimum(medians, floors.usual_loads) + shares * floors.burst_loads
+    np.maximum(means, min_means, out=means, where=floors.burst_loads > 0)
+    widths = shares * floors.noise_widths[:, None]
+    np.minimum(lowers, medians - widths, out=lowers)
+    np.maximum(uppers, medians + widths, out=uppers)
+
+
+def _estimate_burst_loads(
+    residuals: Floats, regressions: Regressions, leads: Indexes, day_steps: int
+) -> Floats:
+    low, high = np.sinh(regressions.quantiles[[1, -2]])
+    is_burst, week_steps = residuals > _MIN_BURST_RANGES * (high - low), 7 * day_steps
+    if not is_burst.any():
+        return np.zeros(leads.shape, np.float32)
+    # A burst that recurs a week apart is a schedule, which the network follows.
+    is_weekly = np.zeros_like(is_burst)
+    is_weekly[:, week_steps:] = is_burst[:, :-week_steps]
+    is_weekly[:, :-week_steps] |= is_burst[:, week_steps:]
+    block_steps = _BLOCK_DAYS * day_steps
+    bursts = (residuals * (is_burst & ~is_weekly))[:, residuals.shape[1] % block_steps :]
+    block_loads = compute_mean(bursts.reshape(len(bursts), -1, block_steps))
+    limits = _MAX_BLOCK_RATIO * compute_median(block_loads)
+    limits *= (block_loads > 0).sum(1) >= _MIN_BLOCK_COUNT
+    # The first harmonic of the time of day. Each slot shares its bursts with the hours around it.
+    slot_loads = fill_missing(bursts).reshape(len(bursts), -1, day_steps).sum(1)
+    angles = np.arange(day_steps, dtype=np.float32) * np.float32(2 * np.pi / day_steps)
+    weights = np.ones(leads.shape, np.float32)
+    for wave in np.cos(angles), np.sin(angles):
+        amplitudes = np.vecdot(slot_loads, wave - wave.mean()) / slot_loads.sum(1)
+        weights += amplitudes[:, None] * wave[(leads - 1) % day_steps]
+    # Soon after the origin, the load still depends on the newest readings.
+    weights *= 1 - regressions.anomaly_model.correlations.clip(0, 1)
+    return fill_missing(weights * np.minimum(compute_mean(bursts), limits)[:, None])
+
+
+def _estimate_noise_widths(values: Floats, day_steps: int) -> Floats:
+    """A second difference keeps the noise that no forecast can explain, and removes the rest."""
+    sizes = np.abs(np.diff(values[:, -max(_NOISE_STEPS, day_steps) :], 2))
+    medians, highs = compute_quantiles(sizes, [0.5, 0.95])
+    is_normal = (highs < _MAX_TAIL_RATIO * medians) & (count_values(sizes) >= _NOISE_STEPS / 2)
+    widths = _NOISE_FACTOR * medians
+    return np.where(is_normal & (widths < _MAX_NOISE_WIDTH), widths, 0)
