@@ -10,6 +10,7 @@
 differs, like any other damaged one. The list applies only with the count that it was written with, so an interrupted write or an earlier release cannot make it drop an intact row.
 
 **Cost.** No further write or fsync: the list shares the counter's page. The store checkpoints once 340 different keys have changed, besides every 1,000 frames.
+A commit of six rows took 1.46 ms (1.36 to 1.80) instead of 1.20 (0.96 to 1.67): medians of 2,000 commits, three alternating runs on a 32-core virtual machine.
 
 **Rejected.** A parity frame, which would restore the row: each commit would have to read its frames back, and two destroyed sectors defeat it. Checkpointing each commit of the state: a third fsync on a round's critical path.
 
