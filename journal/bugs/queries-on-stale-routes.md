@@ -15,8 +15,6 @@ tree stops growing. Meanwhile the root answers "the tree is changing", which the
 **Cost.** A recount that finds nobody takes three censuses of 0.5 kB per device (computed). A token bucket allows two at once, and then one per 900 s. `device show` for
 a dead device on idle radio answers after about 30 s instead of at once, if it starts a recount.
 
-**Open.** A proposer that is cut off between rounds still answers `device list --absent` from its last wave, whose age it states. A recount for every
-such list fixed that, but raised the list's cost among 2,000 devices from under 20 kB to 3 MB, and was undone. The strict xfail is
-`test_a_root_that_was_cut_off_between_rounds_lists_the_other_side`.
+**Later.** A proposer that was cut off between rounds [listed no absences](cut-off-proposer-lists-nobody.md).
 
 **Test.** `test_a_query_between_rounds_reaches_a_device_whose_relay_has_died`, which passed on 40 seeds.

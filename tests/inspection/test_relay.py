@@ -1,3 +1,4 @@
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
@@ -96,6 +97,23 @@ def test_a_query_without_a_reply_is_repeated_and_then_ends_once():
     relay.handle_message(PARENT, InspectionReply(4, False, QueryFailure("unknown")))
     assert port.count_requests() == 5
     assert results == [QueryFailure("timeout")]
+
+
+def test_a_query_without_a_route_is_repeated_soon_and_a_bounded_number_of_times():
+    port, attempt_times = RecordingPort(), []
+
+    def refuse_request(request, on_result):
+        attempt_times.append(port.now)
+        on_result(QueryFailure("no_route"))
+
+    relay = SimpleNamespace(handle_request=refuse_request)
+    QueryAttempts(port, relay, iter(range(99)).__next__, DeviceQuery(9), [].append).start()
+    while port.timers:
+        port.timers.sort(key=lambda timer: timer[0])
+        port.now, callback = port.timers.pop(0)
+        callback()
+    assert all(later <= max(time + 1, 1.25 * time) for time, later in pairwise(attempt_times))
+    assert attempt_times[-1] > 240 and len(attempt_times) <= 5 + 23
 
 
 def test_a_long_reason_fits_the_schema_and_one_datagram():

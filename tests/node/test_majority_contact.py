@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from itertools import pairwise
+from itertools import combinations, pairwise
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -16,9 +16,13 @@ DEVICE_IDS = [f"d{index:07}" for index in range(7)]
 
 
 def start_idle_path(create_fleet):
-    """Return a fleet whose mesh is a path of 7 devices, and their nodes in that order."""
+    return start_idle_fleet(create_fleet, pairwise(DEVICE_IDS))
+
+
+def start_idle_fleet(create_fleet, links):
+    """Return a fleet of 7 devices, and their nodes in the order of DEVICE_IDS."""
     fleet = create_fleet(7, 7)
-    rows = "\n".join(map(",".join, [("source", "target"), *pairwise(DEVICE_IDS)]))
+    rows = "\n".join(map(",".join, [("source", "target"), *links]))
     (fleet.directory / "fleet/links.csv").write_text(rows)
     shutil.rmtree(fleet.state)
     options = "--nodes", 7, "--round-interval", 900, "--transport", "dtls", "--state", fleet.state
@@ -48,6 +52,30 @@ def test_a_node_behind_a_distant_cut_claims_no_majority(create_fleet):
     assert fleet.get_client(nodes[0]).get_changes(limit=0).change_count == 1
 
 
+@pytest.mark.parametrize(("is_proposer", "silent_count"), [(True, 3), (True, 4), (False, 3)])
+def test_a_gateway_with_silent_neighbors_claims_exactly_a_connected_majority(
+    create_fleet, is_proposer, silent_count
+):
+    """Each of the 7 devices is linked to all others."""
+    fleet, nodes = start_idle_fleet(create_fleet, combinations(DEVICE_IDS, 2))
+    nodes.sort(key=lambda node: not fleet.get_client(node).get_summary().proposer_ids)
+    fleet.kill_nodes(*nodes[-silent_count:])
+    options = "--state", fleet.state, "--url", fleet.get_client(nodes[not is_proposer]).url
+    output = run_command("device", "publish", *options).output
+    assert ("Published" in output) == (silent_count == 3)
+    assert ("no contact with a majority" in output) == (silent_count == 4)
+
+
+def test_a_command_after_the_death_of_the_proposer_is_published(create_fleet):
+    fleet, nodes = start_idle_fleet(create_fleet, combinations(DEVICE_IDS, 2))
+    [proposer] = (node for node in nodes if fleet.get_client(node).get_summary().proposer_ids)
+    fleet.kill_nodes(proposer)
+    url = fleet.get_client((proposer + 1) % 7).url
+    assert (
+        "Published" in run_command("device", "publish", "--state", fleet.state, "--url", url).output
+    )
+
+
 def test_weather_behind_a_cut_claims_no_majority(create_fleet):
     fleet, nodes = start_idle_path(create_fleet)
     path = fleet.directory / "weather.csv"
@@ -58,7 +86,6 @@ def test_weather_behind_a_cut_claims_no_majority(create_fleet):
     assert "no contact with a majority" in run_command("fleet", "weather", *options).output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
 def test_a_failover_during_the_census_is_no_missing_majority(monkeypatch):
     """The query finds the proposer dead, so the gateway is an orphan at the second poll."""
     monkeypatch.setattr(majority_contact, "reaches_majority", Mock(side_effect=[True, False]))

@@ -177,7 +177,6 @@ def test_recounts_are_limited_to_a_burst_and_one_per_round_interval():
     assert start_times == [0, 70, 900, 1800, 2700]
 
 
-@pytest.mark.xfail(strict=True, reason="docs/reference/known-issues.md")
 def test_a_root_that_was_cut_off_between_rounds_lists_the_other_side():
     with start_idle_radio_fleet(0) as simulation:
         simulation.run_for(300)
@@ -204,3 +203,26 @@ def test_a_query_for_a_new_wave_shows_a_cut_between_rounds(seed, is_cut):
         if not is_cut:
             simulation.run_for(60)
             assert sum(type(entry.event) is WaveEnd for entry in simulation.entries[start:]) == 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("is_root_stopped", [False, True])
+def test_a_repair_during_the_census_is_no_missing_majority(seed, is_root_stopped):
+    """The first wave after the death of the root or of its largest relay counts few devices."""
+    with start_idle_radio_fleet(seed) as simulation:
+        simulation.run_for(300)
+        root, devices = list_devices(simulation)
+        relay = max(root.waves.children, key=lambda i: devices[i].waves.measure_subtree()[0])
+        stopped, gateway = (root.port.index, relay)[:: 1 if is_root_stopped else -1]
+        stop_device(simulation, stopped)
+        page = measure_query(simulation, gateway, AbsenceQuery(0, max_age_seconds=0)).result
+        assert page.has_majority
+
+
+def test_the_list_of_an_idle_root_with_all_links_starts_no_wave():
+    with start_idle_radio_fleet(0) as simulation:
+        simulation.run_for(300)
+        start = len(simulation.entries)
+        assert list_absent_devices(simulation, get_proposer(simulation)[1])[0] == {}
+        simulation.run_for(60)
+        assert not any(type(entry.event) is WaveEnd for entry in simulation.entries[start:])

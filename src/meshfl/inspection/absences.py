@@ -6,7 +6,7 @@ At 100 s it has been absent for 75 to 90 s. A root that took over at 50 s knows 
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -27,6 +27,9 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT
 MAX_GROUP_COUNT = 32
 # Bounds the CPU time of a page to a few milliseconds, and its JSON to 400 kB.
 MAX_PAGE_DEVICE_COUNT = 4096
+# A tree without a majority is final once it has not grown by this factor for this long. The time
+# covers a search on field links, and the 10 s in which an orphan gives up on its dead parent.
+MIN_GROWTH_FACTOR, SETTLING_SECONDS = 1.01, 15.0
 
 
 class _Group(NamedTuple):
@@ -54,6 +57,8 @@ class AbsenceLog:
         self._start_time = -math.inf
         self._end_time: float | None = None
         self._has_quorum = self._has_majority = False
+        # Without a majority: the present devices at the last growth, and when that is final.
+        self._minority_count, self._settled_time = -1, -math.inf
 
     def add_wave(
         self,
@@ -78,17 +83,33 @@ class AbsenceLog:
         self._absent, self._present, self._has_quorum = absent, present, has_quorum
         self._start_time, self._end_time = start_time, end_time
         self._has_majority = 2 * len(absent) < len(roster)
+        if self._has_majority:
+            self._minority_count, self._settled_time = -1, -math.inf
+        elif len(present) > MIN_GROWTH_FACTOR * self._minority_count:
+            self._minority_count, self._settled_time = len(present), end_time + SETTLING_SECONDS
 
     def poll_new_page(
         self, start_index: int, min_start_time: float, now: float
     ) -> AbsencePage | QueryFailure | None:
-        """Request a census and return None, until a wave from `min_start_time` on has ended."""
+        """Request a census and return None, until a wave from `min_start_time` on has ended.
+
+        The first waves after the death of a root or a relay count only a part of the tree. So a
+        wave without a majority must also have started after the tree has settled.
+        """
+        min_start_time = max(min_start_time, self._settled_time)
         if self._start_time < min_start_time:
-            self._request_census()
+            if now >= min_start_time:
+                self._request_census()
             return None
         page = self.build_page(start_index, now)
         is_page = isinstance(page, AbsencePage)
         return replace(page, has_majority=self._has_majority) if is_page else page
+
+    def select_unconfirmed(self, indexes: Iterable[int], now: float) -> list[int]:
+        """Return those that the newest wave has counted, if that is MAX_ABSENCE_AGE_SECONDS old."""
+        if self._end_time is None or now - self._end_time < MAX_ABSENCE_AGE_SECONDS:
+            return []
+        return [index for index in indexes if index in self._present]
 
     def explain_absence(self, index: int, now: float) -> QueryFailure | None:
         """Return None if device `index` answered the newest wave, or if no wave has ended."""

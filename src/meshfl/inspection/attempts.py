@@ -1,7 +1,8 @@
 """Repeats a gateway's query until it has a result. Each attempt takes the tree as it is by then.
 
 On field links, for example, attempts start after 0, 10, 30, 70 and 150 s, and the query ends after
-300 s. The result of an earlier attempt still counts.
+300 s. The result of an earlier attempt still counts. Those times suit a lost reply, so an attempt
+that finds the tree under repair is repeated sooner.
 """
 
 from collections import Counter
@@ -32,6 +33,9 @@ MAX_LOST_BORDER_COUNT = 4
 # One attempt for each of those 3 devices, since one of them may be cut off from its region.
 MAX_MINORITY_COUNT = 3
 REFUSAL_RETRY_SECONDS = 1.0
+# After "no_route", the delay is this share of the query's age, and at least REFUSAL_RETRY_SECONDS.
+# That adds at most 23 attempts in 300 s.
+NO_ROUTE_RETRY_SHARE = 0.25
 
 
 class QueryAttempts:
@@ -47,7 +51,7 @@ class QueryAttempts:
         self._port, self._relay, self._draw_nonce, self._query = port, relay, draw_nonce, query
         self._on_result: ResultCallback | None = on_result
         self._start_time = port.get_time()
-        self._lost_relay_count = 0
+        self._lost_relay_count, self._is_route_awaited = 0, False
         self._refusal_counts: Counter[str] = Counter()
         # That of the newest attempt that has ended.
         self._failure = QueryFailure("timeout")
@@ -94,11 +98,19 @@ class QueryAttempts:
             else:
                 delay_seconds = REFUSAL_RETRY_SECONDS * self._refusal_counts[result.cause]
                 self._port.call_later(delay_seconds, self._send_request)
+        elif result.cause == "no_route" and not self._is_route_awaited:
+            self._is_route_awaited = True
+            delay_seconds = NO_ROUTE_RETRY_SHARE * (self._port.get_time() - self._start_time)
+            self._port.call_later(max(REFUSAL_RETRY_SECONDS, delay_seconds), self._retry_route)
         elif result.cause == "link_down":
             self._lost_relay_count += 1
             is_own_link = is_target_link_down(self._query, result)
             if is_own_link or self._lost_relay_count >= MAX_LOST_RELAY_COUNT:
                 self._finish_query(result)
+
+    def _retry_route(self) -> None:
+        self._is_route_awaited = False
+        self._send_request()
 
     def _finish_query(self, result: QueryResult) -> None:
         on_result, self._on_result = self._on_result, None

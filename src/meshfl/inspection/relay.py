@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from meshfl.consensus.quorum import NO_DEVICES, count_votes
 from meshfl.inspection.absences import AbsenceLog
 from meshfl.inspection.wire.messages import (
+    MAX_ABSENCE_AGE_SECONDS,
     AbsenceQuery,
     BorderList,
     BorderQuery,
@@ -158,7 +159,7 @@ class QueryRelay:
         elif isinstance(query, AbsenceQuery) and query.max_age_seconds is not None:
             self._await_wave(query.start_index, now - query.max_age_seconds, on_result)
         elif isinstance(query, AbsenceQuery):
-            on_result(log.build_page(query.start_index, now) if log else QueryFailure("no_route"))
+            self._await_children(query.start_index, on_result)
         elif isinstance(query, BorderQuery):
             on_result(BorderList(tuple(sorted(self._device.list_border_devices()))))
         elif isinstance(query, RegionRequest) and query.route:
@@ -168,6 +169,28 @@ class QueryRelay:
         else:
             descending = InspectionRequest(request.nonce, True, query)
             self._forward_request(self.find_next_hop(target), descending, on_result)
+
+    def _await_children(self, start_index: int, on_result: ResultCallback) -> None:
+        """An idle root notices a cut only by probing its links. A lost one is worth a census."""
+        log, port = self._device.get_absence_log(), self._port
+        if log is None:
+            on_result(QueryFailure("no_route"))
+            return
+        now, children = port.get_time(), dict(self._device.list_child_voters())
+        children.pop(port.index, None)
+        indexes = log.select_unconfirmed(children, now) if port.has_field_links else []
+        if any(index not in self._links for index in indexes):
+            self._await_wave(start_index, now - MAX_ABSENCE_AGE_SECONDS, on_result)
+        elif silent := [
+            i for i in indexes if port.get_silence_seconds(i) > MAX_ABSENCE_AGE_SECONDS
+        ]:
+            for index in silent:
+                port.probe_link(index)
+            port.call_later(
+                WAVE_POLL_SECONDS, partial(self._await_children, start_index, on_result)
+            )
+        else:
+            on_result(log.build_page(start_index, now))
 
     def _await_wave(
         self, start_index: int, min_start_time: float, on_result: ResultCallback

@@ -20,23 +20,18 @@ class MajorityCheck:
     """Field links are silent between rounds, so only a new wave shows a cut anywhere in a tree."""
 
     def __init__(self, node: Node, *, is_forwarded: bool) -> None:
-        self._node, self._is_forwarded = node, is_forwarded
-        self._queries = MeshQueries(node)
+        self._host, self._queries = node.host, MeshQueries(node, is_forwarded=is_forwarded)
 
     async def poll_result(self) -> bool | None:
         """Like `reaches_majority`, for a wave that starts after the first call. None while pending.
 
-        A forwarded request waits for the result, since each repetition crosses the mesh.
+        The node's own state decides nothing meanwhile, since the query may start a failover.
         """
-        host = self._node.host
-        while (device := host.find_current_device()) and reaches_majority(host):
-            if not device.port.has_field_links:
-                return True
-            result, _ = await self._queries.poll_query(_NEW_COUNT_QUERY)
-            if result is not None:
-                return isinstance(result, AbsencePage) and result.has_majority
-            if not self._is_forwarded:
-                return None
-        # A later command must not share a query that has started before this failure.
-        self._queries = MeshQueries(self._node)
-        return False
+        if (device := self._host.find_current_device()) is None or not device.port.has_field_links:
+            return reaches_majority(self._host)
+        if (result := (await self._queries.poll_query(_NEW_COUNT_QUERY))[0]) is None:
+            return None
+        if not (isinstance(result, AbsencePage) and result.has_majority):
+            return False
+        # Release 0.5.0 omits `has_majority`, which then is True.
+        return result.has_quorum or reaches_majority(self._host)
