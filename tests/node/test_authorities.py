@@ -140,18 +140,6 @@ def test_a_revocation_on_another_branch_outlasts_a_rotation(tmp_path):
     assert 8 in peer.revoked_devices
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
-def test_a_forced_rotation_on_both_sides_of_a_cut_splits_no_fleet(tmp_path):
-    """`--only-copy --force` lets each copy introduce its key, and each node gets both changes."""
-    chains = [extend_by_rotation([], successor) for successor in (NEW, RIVAL)]
-    histories = []
-    for index, chain in enumerate(chains):
-        credentials = create_credentials(tmp_path / str(index), OLD, OLD.history)
-        create_log(credentials, [*chain[:2], chains[1 - index][0]])
-        histories.append(credentials.authorities)
-    assert histories[0].successors == histories[1].successors
-
-
 def test_the_old_key_signs_no_body_of_a_later_enrollment(tmp_path):
     contacts = {
         0: NodeContact(0, "node-0", "a:1", (0, 1)),

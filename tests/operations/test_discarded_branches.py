@@ -214,6 +214,32 @@ def test_a_kept_freeze_takes_effect_after_epochs_applied_the_other_branch(
     wait_until(lambda: fleet.get_client(0).get_fleet().clusters[0].frozen)
 
 
+@pytest.mark.parametrize("gateway_node", [0, 2])
+def test_a_resolution_repeats_no_refused_directive_from_before_the_fork(
+    create_fleet, tmp_path, monkeypatch, gateway_node
+):
+    """The other branch has replaced the epoch's refusal, and node 2 is not on that branch."""
+    (tmp_path / "refused_model.py").write_text("from meshfl.learning.mlp import MlpModel")
+    monkeypatch.syspath_prepend(tmp_path)
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    with pytest.raises(api.InputError, match="No module named"):
+        api.set_settings(fleet.state, {"model": "refused_model:MlpModel"})
+    copy, urls = copy_state(fleet), [fleet.get_entry(node).api_url for node in range(3)]
+    isolate_last_node(fleet, True)
+    assert api.set_frozen(fleet.state, True, urls=urls[2:], wait_seconds=0) is None
+    for step_count in 2, 3:
+        assert api.set_settings(copy, {"gossip_steps": step_count}, urls=urls[:1])
+    isolate_last_node(fleet, False)
+    wait_until(lambda: fleet.get_client(2).get_fleet().applied_change_count == 3)
+    wait_for_epochs(fleet)
+    run_device_command(fleet.state, "publish", "--keep", "local", "--url", urls[gateway_node])
+    registry = read_registry(fleet.state)
+    directives = [linked.directive for linked in registry.build_change_log().directives.values()]
+    assert directives.count(directives[0]) == 1 and not registry.branch_revocations
+    wait_until(lambda: fleet.get_client(0).get_fleet().clusters[0].frozen)
+
+
 def test_a_resolution_repeats_no_rollback_from_before_the_fork(create_fleet):
     fleet = create_fleet(6, 1)
     fleet.start_all()

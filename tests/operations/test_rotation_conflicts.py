@@ -1,7 +1,9 @@
 """`meshfl ca rotate` with a second copy of the state directory, and with revoked nodes."""
 
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from threading import Barrier
 
 import pytest
@@ -10,6 +12,7 @@ from meshfl.admin import rotation
 from meshfl.errors import InputError, MeshflError
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.authority_files import read_history
+from meshfl.node.options import ExitCode
 from tests.operations.test_change_conflicts import copy_state, run_device_command
 from tests.operations.test_refused_links import wait_for_reason
 from tests.operations.test_renewal import wait_for_absence
@@ -104,14 +107,59 @@ def test_only_copy_in_a_second_copy_is_refused_once_a_gateway_follows_the_first(
     wait_for_retirement(fleet, state, range(5))
 
 
-def test_only_copy_is_refused_on_the_smaller_side_of_a_cut(fleet):
+@pytest.mark.parametrize("flags", [[], ["--force"]])
+def test_only_copy_is_refused_on_the_smaller_side_of_a_cut(fleet, flags):
     names = [f"node-{node}" for node in range(4)]
     state = copy_state(fleet)
     fleet.send_command(4, BlockPeers(names, names))
     options = "--state", state, *select_gateway(fleet, 4), "--only-copy", "--wait", 1
     with pytest.raises(MeshflError, match="the old key still signs"):
-        run_command("ca", "rotate", *options)
+        run_command("ca", "rotate", *options, *flags)
     assert count_successors(fleet) == [0] * 5
+
+
+def test_a_forced_rotation_on_both_sides_of_a_cut_splits_no_fleet(fleet):
+    names = [f"node-{node}" for node in range(4)]
+    state = copy_state(fleet)
+    other_state, flags = copy_operator(state, "other"), ("--only-copy", "--force")
+    fleet.send_command(4, BlockPeers(names, names))
+    with suppress(MeshflError):
+        options = "--state", other_state, *select_gateway(fleet, 4), "--wait", 1
+        run_command("ca", "rotate", *options, *flags)
+    wait_for_absence(fleet, 1)
+    assert "4 of 5" in run_rotate(fleet, state, *flags).output
+    fleet.send_command(4, BlockPeers([], []))
+    wait_until(lambda: count_successors(fleet) == [1] * 5)
+    assert len({read_history(fleet.get_directory(node)).successors for node in range(5)}) == 1
+
+
+def test_a_revocation_behind_a_cut_outlasts_the_rotation_of_another_copy(fleet, caplog):
+    """The operator of the outdated copy does only what its messages say."""
+    state, gateway = copy_state(fleet), select_gateway(fleet)
+    other_state, device_id = copy_operator(state, "other"), fleet.get_device_id(3)
+    names = [f"node-{node}" for node in range(4)]
+    fleet.send_command(4, BlockPeers(names, names))
+    wait_for_absence(fleet, 1)
+    output = run_device_command(other_state, "revoke", device_id, *select_gateway(fleet, 4))
+    assert "no contact with a majority" in output
+    assert "The old key is retired" in run_rotate(fleet, state).output
+    fleet.send_command(4, BlockPeers([], []))
+    wait_until(lambda: count_successors(fleet) == [1] * 5)
+    run_device_command(state, "publish", "--keep", "local", *gateway)
+    wait_for_retirement(fleet, state, range(5))
+    run_device_command(state, "publish", *select_gateway(fleet, 4))
+    warnings = caplog.text
+
+    with pytest.raises(InputError, match="lacks the key") as error:
+        run_device_command(other_state, "publish", *gateway)
+    for name in re.findall(r"operator/[\w.]+|ca\.crt", str(error.value)):
+        shutil.copy(state / name, other_state / name)
+    with pytest.raises(InputError, match="use --keep fleet"):
+        run_device_command(other_state, "publish", "--keep", "local", *gateway)
+    run_device_command(other_state, "publish", "--keep", "fleet", *gateway)
+    assert fleet.wait_for_exit(3) == ExitCode.REVOKED
+    assert f"retired key has revoked {device_id}" in warnings
+    assert run_rotate(fleet, other_state).exit_code == 0
 
 
 def test_of_two_copies_with_only_copy_the_later_reservation_rotates(fleet):

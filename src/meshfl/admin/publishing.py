@@ -26,7 +26,12 @@ from meshfl.admin.registry import (
     OperatorTransaction,
     open_operator_state,
 )
-from meshfl.admin.replay import add_current_revocations, adopt_changes, discard_changes
+from meshfl.admin.replay import (
+    add_current_revocations,
+    adopt_changes,
+    check_kept_rotations,
+    discard_changes,
+)
 from meshfl.admin.resolution import (
     issue_resolution,
     list_kept_directives,
@@ -35,14 +40,22 @@ from meshfl.admin.resolution import (
     restore_routes,
     revoke_discarded_voters,
 )
-from meshfl.admin.revocation import repeat_branch_revocations, revoke_missing_devices
+from meshfl.admin.revocation import (
+    repeat_branch_revocations,
+    revoke_missing_devices,
+    warn_of_ignored_revocations,
+)
 from meshfl.admin.settings import write_changed_settings
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeError
 from meshfl.client.schema import FleetInfo
 from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError, ProtocolError
-from meshfl.node.branch_revocations import decode_branch_revocation, list_branch_revocations
+from meshfl.node.branch_revocations import (
+    BranchRevocation,
+    decode_branch_revocation,
+    list_branch_revocations,
+)
 from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
 from meshfl.node.enrollments import open_body
 
@@ -204,9 +217,12 @@ def synchronize_changes(
         chains = [former_changes, *_list_fleet_branches(state, gateways)] if kept_side else []
         directives = []
         if kept_side:
+            check_kept_rotations(state, chains)
             _mark_unpublished_bodies(state, gateways)
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
-            directives = list_kept_directives(state, _get_newest_fleet(gateways), chains)
+            encoded = {item for gateway in gateways for item in gateway.head.branch_revocations}
+            shared = list(map(decode_branch_revocation, encoded))
+            directives = list_kept_directives(state, _get_newest_fleet(gateways), chains, shared)
             issue_resolution(state, max(terms) + 1, directives)
             for directory in filter(Path.exists, discarded_directories):
                 name = f"discarded-{max(terms)}-{directory.name}"
@@ -256,9 +272,10 @@ def catch_up_registry(
         state.unchecked_entries = None
     if gateways:
         registry.adopt_edited_settings(gateways[0].head.shared_settings)
+    ignored: list[BranchRevocation] = []
     for gateway in gateways:
         revocations = map(decode_branch_revocation, gateway.head.branch_revocations)
-        add_current_revocations(state, revocations)
+        ignored += add_current_revocations(state, revocations)
         common_count = gateway.count_common_changes(chain_hashes)
         while common_count < gateway.head.change_count and _repair_change(
             state, gateway, common_count
@@ -275,12 +292,14 @@ def catch_up_registry(
         elif ignores_conflicts:
             branch = gateway.download_changes(common_count)
             fork_hash = chain_hashes[common_count]
-            add_current_revocations(state, list_branch_revocations(common_count, fork_hash, branch))
+            revoking = list_branch_revocations(common_count, fork_hash, branch)
+            ignored += add_current_revocations(state, revoking)
         else:
             raise ChangeConflictError(
                 f"nothing was changed, because {gateway.client.url} has another change "
                 f"{common_count}"
             )
+    warn_of_ignored_revocations(registry, ignored)
     if adopted_count := len(registry.changes) - first_count:
         # An adopted change may have given a node another directory.
         state.adopt_newer_ratings()

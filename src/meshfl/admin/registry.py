@@ -36,7 +36,7 @@ from meshfl.node.agreed_settings import (
     select_shared_settings,
 )
 from meshfl.node.authority_files import read_history
-from meshfl.node.branch_revocations import BranchRevocation
+from meshfl.node.branch_revocations import BranchRevocation, is_revoking
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import AuthorityChange, get_term, open_change, skip_verification
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
@@ -70,7 +70,9 @@ class OutdatedAuthorityError(InputError):
     def __init__(self) -> None:
         super().__init__(
             "this copy of the state directory lacks the key from the last `meshfl ca rotate`, so "
-            "nothing was changed; copy operator/ and ca.crt from the one that ran that command"
+            f"nothing was changed; copy operator/{AUTHORITY_KEY_FILE}, "
+            f"operator/{files.AUTHORITIES_FILE} and ca.crt from the one that ran that command, and "
+            "run `meshfl device publish`"
         )
 
 
@@ -170,8 +172,9 @@ class Registry(Struct, kw_only=True):
 
     def add_branch_revocations(self, revocations: Iterable[BranchRevocation]) -> None:
         for revocation in revocations:
-            self.branch_revocations.setdefault(revocation.compute_key(), revocation)
             change = open_change(revocation.signed_change, skip_verification)
+            if is_revoking(change):
+                self.branch_revocations.setdefault(revocation.compute_key(), revocation)
             serials = (getattr(change, name, 0) for name in ("minimum_serial", "incarnation"))
             self.last_serial = max(self.last_serial, *serials)
 

@@ -49,9 +49,15 @@ from meshfl.node.changes import (
     PolicyChange,
     SingleChange,
     open_change,
+    skip_verification,
 )
 from meshfl.node.config import parse_node_number
 from meshfl.protocol.settings import DeviceSpec
+
+_DISCARDED_ROTATION = (
+    "that would discard a step of `meshfl ca rotate`, which no node can undo, so nothing was "
+    "changed; use --keep {}"
+)
 
 
 def adopt_changes(
@@ -110,25 +116,36 @@ def _open_changes(state: OperatorState, signed_changes: Sequence[bytes]) -> list
     return changes
 
 
-def add_current_revocations(state: OperatorState, revocations: Iterable[BranchRevocation]) -> None:
-    """Verify and add those of another branch, unless a retired authority has signed them."""
-    find_signer, retired_count = (
-        state.authority.find_signer,
-        state.authority.history.retirement.count,
-    )
-    state.registry.add_branch_revocations(
-        r for r in revocations if find_signer(open_change, r.signed_change) >= retired_count
-    )
+def add_current_revocations(
+    state: OperatorState, revocations: Iterable[BranchRevocation]
+) -> list[BranchRevocation]:
+    """Verify and add those of another branch. Return those of a retired authority instead."""
+    authority, ignored = state.authority, []
+    for item in revocations:
+        signer = authority.find_signer(open_change, item.signed_change)
+        if signer < authority.history.retirement.count:
+            ignored.append(item)
+        else:
+            state.registry.add_branch_revocations([item])
+    return ignored
+
+
+def check_kept_rotations(state: OperatorState, other_chains: Iterable[Sequence[bytes]]) -> None:
+    """Raise InputError if only `other_chains` have introduced the key of this copy."""
+    successors = set(state.authority.history.successors[-1:])
+    successors -= {change.successor for change in state.registry.list_authority_changes()}
+    changes = (open_change(signed, skip_verification) for c in other_chains for signed in c)
+    if successors and any(
+        isinstance(change, AuthorityChange) and change.successor in successors for change in changes
+    ):
+        raise InputError(_DISCARDED_ROTATION.format("fleet"))
 
 
 def discard_changes(state: OperatorState, kept_count: int) -> list[Path]:
     """Undo all but the first `kept_count` changes. Return the node directories that they wrote."""
     registry, hosts = state.registry, state.registry.map_device_hosts()
     if any(change.sequence >= kept_count for change in registry.list_authority_changes()):
-        raise InputError(
-            "that would discard a step of `meshfl ca rotate`, which no node can undo, so nothing "
-            "was changed; use --keep local"
-        )
+        raise InputError(_DISCARDED_ROTATION.format("local"))
     config_paths = {record.entry.config for record in registry.nodes}
     changes = list(list_single_changes(registry))
     specs = [change.spec for change in changes if isinstance(change, Enrollment)]

@@ -13,14 +13,17 @@ from meshfl.admin.registry import OperatorState
 from meshfl.admin.replay import apply_change
 from meshfl.admin.revocation import revoke_missing_devices
 from meshfl.client.schema import ClusterInfo, FleetInfo
+from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.changes import (
     DeviceRevocation,
     Enrollment,
     EnrollmentRange,
     LinkChange,
     PolicyChange,
+    compute_chain_hash,
     list_chain_hashes,
     open_change,
+    skip_verification,
     split_change,
 )
 from meshfl.protocol.directive_targets import resolve_cluster_id
@@ -58,12 +61,16 @@ def issue_resolution(state: OperatorState, term: int, directives: Sequence[Direc
 
 
 def list_kept_directives(
-    state: OperatorState, fleet: FleetInfo, other_chains: Sequence[Sequence[bytes]]
+    state: OperatorState,
+    fleet: FleetInfo,
+    other_chains: Sequence[Sequence[bytes]],
+    shared: Sequence[BranchRevocation] = (),
 ) -> list[Directive]:
     """Return what a resolution signs to take the policy of the epoch `fleet` to the kept one.
 
     Once an epoch has applied a directive of another branch, it follows only the new term. So these
-    reverse that branch, and repeat the kept directives that no epoch has applied.
+    reverse that branch, and repeat the kept directives that no epoch has applied. `shared` holds
+    what the nodes in a conflict have passed on to the gateways.
     """
     registry, applied_hash = state.registry, bytes.fromhex(fleet.applied_change_hash)
     kept_hashes = list_chain_hashes(registry.changes)
@@ -75,8 +82,10 @@ def list_kept_directives(
     chains = (kept_hashes, *map(list_chain_hashes, other_chains))
     if applied := next((hashes for hashes in chains if applied_hash in hashes), None):
         start = len(set(applied[1 : fleet.applied_change_count + 1]).intersection(kept_hashes))
+    elif branch := _find_shared_branch(shared, applied_hash, kept_hashes):
+        start, other_chains = branch[0].fork_count, [[item.signed_change for item in branch]]
     else:
-        # No reached node has the applied branch, which forks at or before its last directive.
+        # Release 0.5.0 shares no directives. The branch forks at or before its last one.
         start = fleet.applied_change_count - 1
         earlier = {sequence: item for sequence, item in directives.items() if sequence < start}
         missing = _select_missing_directives(earlier, fleet)
@@ -94,8 +103,23 @@ def list_kept_directives(
         # A freeze would refuse these settings, and they end the chains of all rollbacks.
         resumed = _restore_freezes(common, dict.fromkeys(frozen, False))
         return [SetFrozen(False), *settings, *resumed, *pending]
-    rollbacks = _reverse_rollbacks(directives.values(), discarded if applied else None, fleet)
+    known = discarded if applied or branch else None
+    rollbacks = _reverse_rollbacks(directives.values(), known, fleet)
     return [*settings, *_restore_freezes(common, frozen), *rollbacks, *pending]
+
+
+def _find_shared_branch(
+    shared: Sequence[BranchRevocation], applied_hash: bytes, kept_hashes: Sequence[bytes]
+) -> list[BranchRevocation]:
+    """Return the items of the fork at which the chain with `applied_hash` leaves the kept one."""
+
+    def is_applied(item: BranchRevocation) -> bool:
+        parent_hash = open_change(item.signed_change, skip_verification).parent_hash or b""
+        return compute_chain_hash(parent_hash, item.signed_change) == applied_hash
+
+    forks = (item for item in shared if item.fork_hash in kept_hashes and is_applied(item))
+    fork = max(forks, key=lambda item: item.fork_count, default=None)
+    return [item for item in shared if fork and item.fork_hash == fork.fork_hash]
 
 
 def repeat_generation(state: OperatorState, other_chains: Sequence[Sequence[bytes]]) -> None:

@@ -1,6 +1,9 @@
 """Revokes devices, and repeats the revocations of a conflicting branch of the changes."""
 
+import logging
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from meshfl.admin.change_signing import issue_change
 from meshfl.admin.enrollment_bodies import list_placeholder_devices
@@ -10,8 +13,11 @@ from meshfl.admin.node_records import adjust_device_count
 from meshfl.admin.registry import OperatorState, Registry
 from meshfl.client.status import format_names
 from meshfl.node import config as files
+from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.changes import build_revocation_set
 from meshfl.node.config import NodeEntry
+
+logger = logging.getLogger(__name__)
 
 
 def revoke_devices(
@@ -60,6 +66,23 @@ def repeat_branch_revocations(state: OperatorState) -> None:
     indexes = sorted(registry.build_change_log().revoked_devices)
     if device_ids := [device_id for index in indexes if (device_id := registry.device_ids[index])]:
         revoke_devices(state, device_ids, force=True)
+
+
+def warn_of_ignored_revocations(registry: Registry, ignored: Sequence[BranchRevocation]) -> None:
+    """Name what only a retired authority has revoked. Nothing proves when it signed that."""
+    known = registry.branch_revocations
+    if not (unknown := {key: item for item in ignored if (key := item.compute_key()) not in known}):
+        return
+    trial = replace(registry, branch_revocations=known | unknown)
+    indexes = trial.build_change_log().revoked_devices
+    names = [name for index in indexes if (name := registry.device_ids[index])]
+    names += set(list_nodes_with_revoked_keys(trial)) - set(list_nodes_with_revoked_keys(registry))
+    if names:
+        logger.warning(
+            "warning: only a retired key has revoked %s, so most nodes ignore that; unless it is "
+            "forged, run `meshfl device publish` in the copy that signed it, or revoke them again",
+            format_names(names),
+        )
 
 
 def list_nodes_with_revoked_keys(registry: Registry) -> list[str]:

@@ -95,7 +95,7 @@ def reserve_successor(
         change, _ = synchronize_changes(state_directory, urls, region_name=region or "")
         if change.delivery.outcome is Outcome.SPREADING:
             return
-        advice = "add --force to rotate without contact to a majority of the voters"
+        advice = "pass a node in contact with a majority of the voters with --url URL"
     label = f" of the {describe_regions([region])}" if region else ""
     raise MeshflError(
         f"no epoch{label} has committed the rotation's reservation within {wait_seconds:g} s, so "
@@ -118,8 +118,7 @@ def introduce_successor(
             if history.successors[-1] not in (
                 c.successor for c in registry.list_authority_changes()
             ):
-                if not force:
-                    check_reservation(registry, history)
+                check_reservation(registry, history)
                 _issue_authority_change(state, history)
                 state.authority = select_authority(state_directory, registry)
                 _issue_authority_change(state, history)

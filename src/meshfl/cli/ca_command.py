@@ -40,8 +40,7 @@ def run_rotate(
 
     if not is_resumed:
         rotation.create_successor(state, urls or ())
-    if not (is_only_copy and is_forced):
-        rotation.reserve_successor(state, urls or (), wait_seconds, is_only_copy=is_only_copy)
+    rotation.reserve_successor(state, urls or (), wait_seconds, is_only_copy=is_only_copy)
     regions = rotation.introduce_successor(state, urls or (), force=is_forced)
     print(f"The new key signs from now on. Back up {state / 'operator'} and {state / 'ca.crt'}.")
     # A node may have got its certificate before the change, or from a neighbor by now.

@@ -3,6 +3,9 @@
 A node that finds a conflict, or discards its branch, shares each revoking change that follows the
 fork. The nodes keep the union of these. On any chain that has the changes before the fork,
 such a change revokes the devices and keys that it names, except those that either branch created.
+
+Its directives are shared in the same way, but have no effect. They tell `meshfl device publish
+--keep`, through any gateway, where the branch that the epochs have applied forks.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -13,6 +16,7 @@ from meshfl.errors import ProtocolError
 from meshfl.node.changes import (
     BorderChange,
     CertificateRevocation,
+    Change,
     DeviceRevocation,
     Enrollment,
     EnrollmentBatch,
@@ -50,6 +54,16 @@ def decode_branch_revocation(encoded: bytes) -> BranchRevocation:
         raise ProtocolError("a revocation of another branch is malformed") from None
 
 
+def is_revoking(change: Change) -> bool:
+    match change:
+        case BorderChange():
+            return bool(change.minimum_serials)
+        case PolicyChange():
+            return change.incarnation > 0
+    types = DeviceRevocation, CertificateRevocation, RevocationBatch, RevocationSet
+    return isinstance(change, types)
+
+
 def list_branch_revocations(
     fork_count: int,
     fork_hash: bytes,
@@ -67,11 +81,7 @@ def list_branch_revocations(
                 limits.append(next(decode_specs(change)).index)
             case EnrollmentRange():
                 limits.append(change.first_index)
-            case DeviceRevocation() | CertificateRevocation() | RevocationBatch() | RevocationSet():
-                revoking.append(signed_change)
-            case BorderChange() if change.minimum_serials:
-                revoking.append(signed_change)
-            case PolicyChange() if change.incarnation:
+            case _ if is_revoking(change) or isinstance(change, PolicyChange):
                 revoking.append(signed_change)
     device_limit = min(limits, default=MAX_DEVICE_COUNT)
     for signed_change in revoking:

@@ -1,0 +1,13 @@
+# `publish --keep` signed a refused directive again
+
+**Found by** a review of [the inference of the fork](common-directives-replayed.md), and reproduced on three nodes with a model that they cannot import.
+
+**Cause.** Without a gateway on the applied branch, the command took each directive whose effect the epoch lacks for one after the fork. A refused one lacks its effect too. Had the nodes
+accepted it the second time, a `model` or `horizon` would have ended all chains.
+
+**Fix.** Nodes that find a conflict know its position, and already share their branch's revocations with it. They now share its directives too, which have no effect. The command finds the one
+with the epoch's applied hash at any gateway, and so has the exact fork and the discarded directives. The registry keeps only those that revoke.
+
+**Cost.** Each directive of a conflict reaches every node once, and stays there: about 200 bytes. The format is unchanged, and nodes of 0.5.0 pass them on.
+
+**Test.** `test_a_resolution_repeats_no_refused_directive_from_before_the_fork`.
