@@ -15,6 +15,7 @@ from meshfl.errors import InputError, MeshflError
 from meshfl.faults.actions import NodeConditions
 from meshfl.launcher.fault_commands import ApplyConditions, BlockPeers
 from meshfl.node.addresses import allocate_ports
+from meshfl.node.options import ExitCode
 from tests.support.commands import revoke_devices, run_command, run_json
 from tests.support.waiting import wait_until
 
@@ -59,7 +60,6 @@ def test_a_receipt_from_a_border_device_that_is_cut_off_is_no_success(create_tow
     assert get_change_counts(fleet, range(4, 7)) == [0] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
 def test_a_change_that_cuts_its_own_route_is_confirmed(create_towns):
     fleet = create_towns([3, 3], 2, [BRIDGE])
     options = start_with_gateway(fleet)
@@ -67,6 +67,19 @@ def test_a_change_that_cuts_its_own_route_is_confirmed(create_towns):
     result = run_command("link", "remove", *device_ids, "--force", *options)
     wait_until(lambda: get_change_counts(fleet, range(2)) == [1, 1])
     assert result.exit_code == 0
+
+
+@pytest.mark.parametrize("transport", ["stream", "dtls"])
+@pytest.mark.parametrize("town", [0, 1], ids=["near", "far"])
+def test_the_replacement_of_the_only_border_node_is_confirmed(create_towns, transport, town):
+    fleet = create_towns([4, 4], 8, [BRIDGE], transport)
+    nodes = {fleet.get_device_id(node): node for node in range(8)}
+    options = start_with_gateway(fleet, nodes[fleet.towns[0][1]])
+    border_node = nodes.pop(device_id := fleet.towns[town][0])
+    result = run_command("device", "replace", device_id, *options)
+    assert result.exit_code == 0 and result.output.count("Published") == 2, result.output
+    wait_until(lambda: get_change_counts(fleet, nodes.values()) == [1] * 7)
+    assert fleet.wait_for_exit(border_node) == ExitCode.REVOKED
 
 
 def test_only_a_node_that_has_the_revocation_confirms_its_epoch(create_towns):

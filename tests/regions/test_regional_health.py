@@ -3,9 +3,8 @@
 import socket
 from contextlib import closing, suppress
 
-import pytest
-
 from meshfl.admin.discovery import connect_fleet
+from meshfl.client.fleet import FleetClient
 from tests.regions.support import TownFleet
 from tests.support.commands import revoke_devices
 from tests.support.running_fleet import get_metric
@@ -34,7 +33,6 @@ def test_the_metrics_of_one_gateway_cover_each_region(tmp_path):
         assert "Traceback" not in fleet.read_log(gateway_node)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
 def test_a_wholly_revoked_region_is_not_unreachable(tmp_path):
     bridges = [((0, 0), (1, 0)), ((0, 0), (2, 0))]
     with closing(TownFleet(tmp_path, [3, 3, 3], 3, bridges)) as fleet:
@@ -50,6 +48,23 @@ def test_a_wholly_revoked_region_is_not_unreachable(tmp_path):
         with suppress(AssertionError):
             wait_until(lambda: get_metric(gateway, name, region="b") is not None, 120)
         assert not get_metric(gateway, name, region="b")
+        assert gateway.get_summary().region_names == ["a", "c"]
+
+
+def test_the_revocation_of_a_running_region_ends_its_polls_in_all_others(tmp_path):
+    """The region "c" has no link to "b"."""
+    bridges = [((0, 0), (1, 0)), ((0, 0), (2, 0))]
+    with closing(TownFleet(tmp_path, [3, 3, 3], 3, bridges)) as fleet:
+        fleet.start_all()
+        [gateway_node], name = fleet.list_nodes("c"), "meshfl_fleet_region_unreachable"
+        gateway = fleet.get_client(gateway_node)
+        wait_until(lambda: get_metric(gateway, name, region="b") == 0)
+        revoke_devices(fleet.state, fleet.towns[1], "--url", gateway.url)
+        wait_until(lambda: get_metric(gateway, name, region="b") is None)
+        assert [region.name for region in FleetClient([gateway]).get_status().regions] == [
+            "a",
+            "c",
+        ]
 
 
 def test_a_former_border_peer_is_not_named_for_a_revoked_index_of_this_region(tmp_path):

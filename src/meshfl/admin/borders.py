@@ -16,7 +16,7 @@ from meshfl.admin.change_signing import issue_change
 from meshfl.admin.fleet_index import FleetIndex
 from meshfl.admin.regional_changes import RegionalChanges
 from meshfl.admin.registry import OperatorState, Registry
-from meshfl.client.regions import describe_regions
+from meshfl.client.regions import RegionLoop, describe_regions
 from meshfl.errors import InputError
 from meshfl.node.changes import BorderChange
 from meshfl.node.config import parse_node_number
@@ -116,6 +116,23 @@ def align_borders(changes: RegionalChanges, names: Iterable[str]) -> None:
     for name, change in {name: planner.plan_alignment(name) for name in names}.items():
         if change:
             _issue_border_change(changes.open_region(name), change)
+
+
+def announce_revoked_regions(changes: RegionalChanges) -> None:
+    """Tell each region that can be reached which others have no device left."""
+    active_names = [name for name in changes.region_names if any(changes.list_device_ids(name))]
+    revoked_names = [name for name in changes.region_names if name not in active_names]
+    if not revoked_names:
+        return
+
+    def is_outdated(name: str) -> bool:
+        borders = changes.get_registry(name).build_change_log().borders
+        return borders.revoked_regions != revoked_names
+
+    loop = RegionLoop(filter(is_outdated, active_names))
+    for name, state in loop.map_regions(changes.open_region, is_concurrent=True).items():
+        if changes.changes[name].gateways and is_outdated(name):
+            _issue_border_change(state, BorderChange(0, [], [], revoked_regions=revoked_names))
 
 
 def list_unaligned_regions(changes: RegionalChanges) -> list[str]:

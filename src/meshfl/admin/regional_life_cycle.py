@@ -16,6 +16,7 @@ from meshfl.admin import enrollment, link_changes, revocation
 from meshfl.admin.borders import (
     BorderEnd,
     align_borders,
+    announce_revoked_regions,
     change_border_links,
     check_region_routes,
     list_border_links,
@@ -125,6 +126,8 @@ def revoke_devices(
     if not force:
         for name, adjacent_regions in linked.items():
             check_region_routes(changes, name, adjacent_regions)
+    if not all(state.entries for state in states.values()):
+        announce_revoked_regions(changes)
     return results
 
 

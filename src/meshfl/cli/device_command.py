@@ -335,9 +335,10 @@ def run_publish(
 
 def _align_borders(state: Path, urls: list[str] | None) -> None:
     """Sign the border's part of each revocation, if a lost copy or a discarded branch had it."""
-    from meshfl.admin.borders import align_borders, list_unaligned_regions
+    from meshfl.admin.borders import align_borders, announce_revoked_regions, list_unaligned_regions
 
     with change_fleet(state, urls) as changes:
         # A region that is down or has a conflict gets its part from a later `publish`.
         states = RegionLoop(list_unaligned_regions(changes)).map_regions(changes.open_region)
         align_borders(changes, [name for name in states if changes.changes[name].gateways])
+        announce_revoked_regions(changes)

@@ -7,6 +7,7 @@ foreign device by its *address*, which exceeds every device index:
 """
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Container, Iterable
 from dataclasses import replace
@@ -91,6 +92,14 @@ class BorderRouter:
         layer = self.packets.links.get(index)
         links = self.links.get(index, {}).items()
         return {link: layer is None or layer.is_up(address) for address, link in links}
+
+    def get_delivery_time(self) -> float:
+        """Return when an acknowledgment last left a link without unsent or unconfirmed messages."""
+        layers = self.packets.links.items()
+        times = (
+            layer.get_delivery_time(key) for index, layer in layers for key in self.links[index]
+        )
+        return max(times, default=-math.inf)
 
     def send_message(self, link: BorderLink, message: BorderMessage, now: float) -> None:
         """On a link that is down, the message is lost, and a probe leaves instead."""

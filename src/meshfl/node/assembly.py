@@ -129,7 +129,7 @@ class Node:
         self.changes.enrollments.on_named_body = self._queue_enrollment
         self._are_links_outdated = False
         if self.transport.field_links:
-            self.transport.change_driver.exchange.is_tree_peer = self._is_tree_peer
+            self.transport.change_driver.exchange.is_tree_peer = self.is_tree_peer
         self.transport.apply_access_rules()
         self.host.start(self.driver.get_time())
 
@@ -218,13 +218,20 @@ class Node:
         logger.info("applying change %d (%s)", change.sequence, type(change).__name__)
         self.store_changes()
         self.transport.broadcast_change(signed_change)
-        self.transport.apply_access_rules()
+        if change.term > term or not self.change_queue.is_paused:
+            self.transport.apply_access_rules()
         if change.term > term:
             self._follow_new_term(self.driver.get_time())
         # Changes of a former authority have waited for this one.
         waiting = range(count, change.sequence) if change.term == term else ()
         earlier = (open_change(self.changes.signed_changes[n], skip_verification) for n in waiting)
         self.change_queue.add_steps(self._apply_changes(chain(earlier, [change])))
+
+    def resume_changes(self) -> None:
+        """Apply the changes that were received while `change_queue` was paused."""
+        if self.change_queue.is_paused and not self.stopped.done():
+            self.transport.apply_access_rules()
+            self.change_queue.resume_steps()
 
     def _apply_changes(self, changes: Iterable[Change]) -> Iterator[None]:
         """Yield only after an enrollment, so that no epoch sees a part of a revocation."""
@@ -247,12 +254,17 @@ class Node:
             return describe_conflict("the newest epoch")
         return None
 
+    def list_active_regions(self) -> list[str]:
+        """Return those that have a device left. The only region of a fleet is not listed."""
+        revoked_names = self.changes.borders.revoked_regions
+        return [name for name in self.region.names if name and name not in revoked_names]
+
     def get_roster(self) -> AbstractBitMap | None:
         """Return None while the newest epoch may count the devices of another branch."""
         epoch = self.host.newest_epoch
         return epoch.roster if epoch.record.policy.term == self.changes.term else None
 
-    def _is_tree_peer(self, session: PeerSession) -> bool:
+    def is_tree_peer(self, session: PeerSession) -> bool:
         indexes = self.changes.get_devices(session.certificate.name, session.certificate.devices)
         host = self.host
         return not host.specs or any(is_tree_neighbor(host, own, indexes) for own in host.specs)

@@ -11,12 +11,16 @@ class BorderState:
         # Whether each link that a change has named exists.
         self._link_states: dict[BorderLink, bool] = {}
         self._addresses: dict[str, str] = {}
+        # Nobody is expected to answer there.
+        self.revoked_regions: list[str] = []
 
     def apply_change(self, change: BorderChange) -> None:
         self._link_states |= dict.fromkeys(change.removed, False) | dict.fromkeys(
             change.added, True
         )
         self._addresses |= change.addresses
+        if change.revoked_regions is not None:
+            self.revoked_regions = change.revoked_regions
 
     def list_links(
         self, initial_links: Iterable[BorderLink], devices: Container[int]

@@ -109,6 +109,8 @@ class BorderChange(BaseChange, frozen=True, tag="border"):
     addresses: dict[str, str] = {}
     # As in CertificateRevocation, for foreign nodes that were replaced or revoked.
     minimum_serials: dict[str, int] = {}
+    # All other regions whose devices are revoked. None keeps the earlier list.
+    revoked_regions: list[str] | None = None
 
 
 class EnrollmentBatch(BaseChange, frozen=True, tag="enrollments"):

@@ -29,6 +29,7 @@ class StepQueue:
         self._fail_node = fail_node
         self._pending: deque[Iterator[None]] = deque()
         self._task: asyncio.Task[None] | None = None
+        self.is_paused = False
 
     @property
     def has_pending_steps(self) -> bool:
@@ -38,7 +39,14 @@ class StepQueue:
         """The event loop may run wherever `steps` yields."""
         self._pending.append(steps)
         if len(self._pending) == 1:
-            self._run_slice(FIRST_SLICE_SECONDS)
+            self._start_steps()
+
+    def resume_steps(self) -> None:
+        self.is_paused = False
+        self._start_steps()
+
+    def _start_steps(self) -> None:
+        self._run_slice(FIRST_SLICE_SECONDS)
         if self._pending and (self._task is None or self._task.done()):
             self._task = asyncio.create_task(self._run_remaining_slices())
 
@@ -47,7 +55,7 @@ class StepQueue:
 
     def _run_slice(self, slice_seconds: float) -> None:
         deadline = time.monotonic() + slice_seconds
-        while self._pending and time.monotonic() < deadline:
+        while self._pending and not self.is_paused and time.monotonic() < deadline:
             try:
                 next(self._pending[0])
             except StopIteration:
@@ -55,7 +63,7 @@ class StepQueue:
 
     async def _run_remaining_slices(self) -> None:
         try:
-            while self._pending:
+            while self._pending and not self.is_paused:
                 await yield_until_idle()
                 self._run_slice(SLICE_SECONDS)
         except Exception as error:

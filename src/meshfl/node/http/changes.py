@@ -17,7 +17,7 @@ from meshfl.node.assembly import Node
 from meshfl.node.changes import open_change
 from meshfl.node.credentials import hash_certificate
 from meshfl.node.http.requests import BodyReader, build_error, build_json, decode_body, parse_query
-from meshfl.node.majority_contact import MajorityCheck, reaches_majority
+from meshfl.node.majority_contact import MajorityCheck, reaches_majority, wait_for_peers
 
 
 class ChangeQuery(Struct):
@@ -27,7 +27,7 @@ class ChangeQuery(Struct):
 
 class ChangeHandlers:
     def __init__(self, node: Node, *, is_forwarded: bool) -> None:
-        self._node = node
+        self._node, self._is_forwarded = node, is_forwarded
         self._majority_check = MajorityCheck(node, is_forwarded=is_forwarded)
         self._body_reader = BodyReader(node.driver.request_gate)
 
@@ -84,7 +84,11 @@ class ChangeHandlers:
             return await self._store_changes(signed_changes, is_connected)
 
     async def _store_changes(self, signed_changes: list[bytes], is_connected: bool) -> web.Response:
-        has_conflict = False
+        node, has_conflict = self._node, False
+        sessions = node.transport.change_driver.exchange.peers if self._is_forwarded else ()
+        tree_peers = list(filter(node.is_tree_peer, sessions))
+        # ForwardedServer resumes it, once the receipt has crossed the border.
+        node.change_queue.is_paused |= self._is_forwarded
         for signed_change in signed_changes:
             self._node.receive_change(signed_change)
             # Only the last one counts, since a higher term adopts the changes before it.
@@ -98,6 +102,8 @@ class ChangeHandlers:
                 "directory issued it; run `meshfl device publish`"
             )
         # A node that a change has revoked stops, and repeats no lost message.
+        if self._is_forwarded and node.changes.is_revoked(node.credentials.certificate):
+            is_connected = is_connected and await wait_for_peers(node, tree_peers)
         return await self._build_receipt(is_connected and not self._node.stopped.done())
 
     async def _post_enrollments(self, request: web.Request) -> web.Response:

@@ -8,7 +8,6 @@ and the first node that it reaches in `coast` answers it. No region on the way s
 import asyncio
 import socket
 import string
-from collections.abc import Callable
 from http import HTTPStatus
 from urllib.parse import quote
 
@@ -18,7 +17,6 @@ from aiohttp import web
 from meshfl.client.node import ROUTE_PARAMETER
 from meshfl.client.schema import ErrorBody
 from meshfl.errors import InputError
-from meshfl.host.host import Host
 from meshfl.inspection.relay import MAX_PENDING_COUNT
 from meshfl.inspection.wire.messages import (
     MAX_FORWARDED_BYTES,
@@ -27,9 +25,14 @@ from meshfl.inspection.wire.messages import (
     RegionResponse,
     ResultCallback,
 )
+from meshfl.node.assembly import Node
 from meshfl.node.http.mesh_queries import FAILURE_REASONS, MeshQueries
 from meshfl.node.http.requests import BodyReader, build_error
-from meshfl.node.majority_contact import reaches_majority
+from meshfl.node.majority_contact import (
+    DELIVERY_POLL_SECONDS,
+    DELIVERY_TIMEOUT_SECONDS,
+    reaches_majority,
+)
 from meshfl.protocol.wire import NO_DEVICE
 
 
@@ -70,21 +73,40 @@ async def relay_request(query: RegionRequest, queries: MeshQueries, target: str)
 class ForwardedServer:
     """Passes requests from the mesh to an application, over a socket pair."""
 
-    def __init__(self, server: web.Server, host: Host, schedule_slice: Callable[[], None]) -> None:
-        self._host = host
-        self._server, self._schedule_slice = server, schedule_slice
+    def __init__(self, server: web.Server, node: Node) -> None:
+        self._server, self._node, self._host = server, node, node.host
         self._tasks: set[asyncio.Task[None]] = set()
+        self._post_count = 0
 
     def serve_request(self, request: RegionRequest, on_result: ResultCallback) -> None:
         async def send_result() -> None:
             on_result(await self._call_application(request))
-            self._schedule_slice()
+            self._node.driver.schedule_slice()
+
+        async def serve_post() -> None:
+            """Posted changes may cut the border link, so they wait for the reply's delivery."""
+            self._post_count += 1
+            try:
+                await send_result()
+                await self._wait_for_delivery()
+            finally:
+                self._post_count -= 1
+                if not self._post_count:
+                    self._node.resume_changes()
 
         if len(self._tasks) >= MAX_PENDING_COUNT:
             on_result(QueryFailure("busy"))
             return
-        self._tasks.add(task := asyncio.create_task(send_result()))
+        serve = serve_post if request.method == "POST" else send_result
+        self._tasks.add(task := asyncio.create_task(serve()))
         task.add_done_callback(self._tasks.discard)
+
+    async def _wait_for_delivery(self) -> None:
+        get_time, borders = self._node.driver.get_time, self._host.borders
+        send_time = get_time()
+        deadline = send_time + DELIVERY_TIMEOUT_SECONDS
+        while borders.get_delivery_time() < send_time and get_time() < deadline:
+            await asyncio.sleep(DELIVERY_POLL_SECONDS)
 
     async def _call_application(self, request: RegionRequest) -> RegionResponse | QueryFailure:
         target = quote(request.target, safe=string.punctuation)

@@ -65,7 +65,7 @@ class OtherRegions:
         return {self._node.region.name: MeshClient(self._node)}
 
     def poll_regions(self) -> list[RegionStatus]:
-        names = [name for name in self._node.region.names if name not in self._gateways]
+        names = [name for name in self._node.list_active_regions() if name not in self._gateways]
         seconds = max(self._node.host.round_interval_seconds, MIN_POLL_INTERVAL_SECONDS)
         statuses = self._poller.poll_regions(self._gateways, names, seconds, seconds)
         return [region for status in statuses.values() for region in status.regions]

@@ -92,7 +92,7 @@ async def build_summary(
         name=config.name,
         fleet_id=config.settings.fleet_id,
         region=node.region.name or None,
-        region_names=list(filter(None, node.region.names)),
+        region_names=node.list_active_regions(),
         epoch=host.newest_epoch.number,
         proposer_ids=[host.specs[index].device_id for index in host.get_proposers()],
         groups=groups,
@@ -190,7 +190,7 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
     return schema.FleetInfo(
         fleet_id=node.config.settings.fleet_id,
         region=node.region.name or None,
-        region_names=list(filter(None, node.region.names)),
+        region_names=node.list_active_regions(),
         epoch=epoch.number,
         epoch_hash=epoch.hash.hex(),
         roster_size=len(epoch.roster),
