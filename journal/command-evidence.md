@@ -20,9 +20,8 @@ omits the flag, and counts as connected.
 A node without contact cannot tell a paused region from a cut. If the operator has named it, the command warns and exits with 0, since
 revoking devices in a paused region is an ordinary repair. Across a border the upload is repeated 10 times, and then fails.
 
-A change can destroy its own receipt: it removes the border link, or revokes the node that answers. The command then tries another
-route, and otherwise exits with 2. Delaying the revocation until the reply has left would have traded a wrong report for a later refusal.
-`test_a_change_that_cuts_its_own_route_is_confirmed` is an expected failure.
+A change can destroy its own receipt: it removes the border link, or revokes the node that answers. A border node therefore
+[applies it after the receipt has left](bugs/change-cuts-its-own-receipt.md).
 
 ## All or none
 

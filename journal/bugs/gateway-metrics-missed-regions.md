@@ -10,5 +10,4 @@ Found by independent tests with a real Prometheus that scraped only gateways. A 
 
 **Cost.** Two requests per round and other region, for each scraped node. `?other_regions=false` turns them off.
 
-**Left.** A region whose devices are all revoked counts as unreachable (`test_a_wholly_revoked_region_is_not_unreachable`, an expected failure). Only that region's own chain and the operator know of it.
-Missing border links are no evidence, since a region whose neighbors' border devices have died has none either. A fix needs a signed change in every other region, and another when a device is enrolled there again.
+**Later.** A region whose devices were all revoked [counted as unreachable](revoked-region-keeps-alert.md).

@@ -91,15 +91,7 @@ def test_more_zones_cost_a_device_little_and_an_idle_relay_is_silent():
     assert 300 < means[0] < means[1] < min(2 * means[0], 30_000 / 4)
 
 
-@pytest.mark.parametrize(
-    "is_repeated",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="routes lead to the newest gateway")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_repeated", [True, False])
 def test_a_returning_device_gets_the_zone_of_an_earlier_gateway(is_repeated):
     with start_simulation("wisun-150", 300, device_count=60, zones_per_axis=30) as simulation:
         simulation.run_for(600)
@@ -118,3 +110,46 @@ def test_a_returning_device_gets_the_zone_of_an_earlier_gateway(is_repeated):
             simulation.run_for(600)
         logs = host.weather.get_store(index).logs
         assert zone in logs and [signed.issue for signed in logs[zone].decode_issues()] == issues
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("region_size", [None, 40])
+@pytest.mark.parametrize(("profile", "round_seconds"), [("lan", 2), ("wisun-150", 300)])
+def test_each_zone_arrives_although_three_gateways_publish_in_quick_succession(
+    profile, round_seconds, region_size, seed
+):
+    """A node is down during each pass, and then returns with a blank disk."""
+    random, issues = Random(seed), []
+    with start_simulation(profile, round_seconds, seed, region_size=region_size) as simulation:
+        simulation.run_for(2 * round_seconds)
+        hosts = simulation.get_hosts()
+        *gateway_nodes, stopped_node = random.sample(sorted(hosts), 4)
+        for pass_index in range(2):
+            simulation.apply_action(StopNode(stopped_node, "crash"))
+            for number, node in enumerate(gateway_nodes):
+                issues += (new_issues := build_issues(ZONES[number::3], [pass_index]))
+                post = build_weather_post(
+                    min(hosts[node].specs), 3 * pass_index + number + 1, new_issues
+                )
+                simulation.post_weather(post, simulation.plan.node_regions[node])
+                simulation.run_for(random.random() * round_seconds / 300)
+            simulation.run_for(round_seconds)
+            simulation.apply_action(StartNode(stopped_node, "blank"))
+            simulation.run_for(5 * round_seconds)
+            check_issues(simulation, issues)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_zone_arrives_although_each_region_has_a_later_gateway():
+    with start_simulation("lan", 2, region_size=40) as simulation:
+        simulation.run_for(4)
+        hosts, regions = simulation.get_hosts(), simulation.plan.node_regions
+        node = max(hosts, key=lambda node: (regions[node], min(hosts[node].specs)))
+        simulation.apply_action(StopNode(node, "crash"))
+        simulation.post_weather(build_weather_post(0, 1, build_issues(ZONES, [0])))
+        simulation.run_for(4)
+        simulation.apply_action(StartNode(node, "blank"))
+        for region in range(len(simulation.plan.list_regions())):
+            simulation.post_weather(build_weather_post(0, 2, []), region)
+        simulation.run_for(10)
+        assert all(host.weather.find_store(min(host.specs)).logs for host in hosts.values())

@@ -15,7 +15,7 @@ LINKS = [BorderLink(0, "b", neighbor, f"node-{neighbor}") for neighbor in range(
 
 
 class StreamPort:
-    has_field_links = False
+    index, has_field_links = 0, False
 
     def __init__(self):
         self.time, self.timers, self.sent = 0.0, [], []

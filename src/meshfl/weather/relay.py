@@ -6,6 +6,8 @@
 2. A device whose zone is behind that publication sends a request toward a gateway: across a border
    to a nearer region, or to a child that has a route, or else to its parent.
 3. The first device that has newer issues replies. Each relay merges the requests for one zone.
+4. The gateway of an earlier publication marks the routes to the present ones. A request that is
+   unanswered there returns along the marks, since its zone may be published only at that gateway.
 
 Routes are the tree's own links, so they are repaired with it. A link carries one notice per change
 of its content, and at most one reply per request. A device has at most MAX_ZONE_COUNT requests of
@@ -48,6 +50,10 @@ STREAM_PROBE_SECONDS, FIELD_PROBE_SECONDS, MAX_PROBE_SECONDS = 2.0, 60.0, 3600.0
 Neighbor = int | BorderLink
 
 
+def _has_flag(notice: WeatherNotice) -> bool:
+    return notice.has_route or notice.has_former_gateway
+
+
 class WeatherRelay:
     __slots__ = (
         "_announcement",
@@ -61,6 +67,7 @@ class WeatherRelay:
         "_ready_zones",
         "_received_notices",
         "_requests",
+        "_returned_publications",
         "_sent_notices",
         "_sent_publications",
         "_store",
@@ -87,6 +94,8 @@ class WeatherRelay:
         self._requests: dict[str, dict[Neighbor, WeatherRequest]] = {}
         # By zone, the `known_publication` of the unanswered request to `_next_hop`.
         self._sent_publications: dict[str, int] = {}
+        # The same for each neighbor whose notice has `has_former_gateway`.
+        self._returned_publications: dict[Neighbor, dict[str, int]] = {}
         # An ordered set of the zones with a request that the store can answer.
         self._ready_zones: dict[str, None] = {}
         self._is_reply_scheduled, self._probe_time = False, math.inf
@@ -105,7 +114,7 @@ class WeatherRelay:
                 self._requests.setdefault(message.zone, {})[source] = message
                 self._advance_zone(message.zone)
         else:
-            self._handle_reply(message)
+            self._handle_reply(source, message)
         self._send_replies()
 
     def handle_wave_reply(self, neighbor: int) -> None:
@@ -118,6 +127,7 @@ class WeatherRelay:
         """Call this when a link has gone down, and when a border link has come up."""
         self._sent_notices.pop(neighbor, None)
         self._received_notices.pop(neighbor, None)
+        self._returned_publications.pop(neighbor, None)
         for zone in list(self._requests):
             self._remove_request(zone, neighbor)
         if neighbor == self._next_hop:
@@ -134,15 +144,22 @@ class WeatherRelay:
         parent, children, borders = self._tree.parent, self._tree.children, self._select_borders()
         route = NO_DEVICE if is_gateway else self._find_route()
         has_route = is_gateway or route != NO_DEVICE
-        former_parents = [key for key, notice in self._sent_notices.items() if notice.has_route]
-        neighbors = parent, *children, *borders, *self._received_notices, *former_parents
+        next_hop = route if has_route else parent
+        is_former_gateway = self._store.claim_former_gateway(self._port.index)
+        marked = [key for key, notice in self._sent_notices.items() if _has_flag(notice)]
+        neighbors = parent, *children, *borders, *self._received_notices, *marked
         for neighbor in dict.fromkeys(neighbors):
             if neighbor != NO_DEVICE:
-                notice = WeatherNotice(
-                    announcement, self._distance, has_route and neighbor == parent
+                is_routed = has_route and neighbor == parent
+                is_marked = is_former_gateway or bool(
+                    self._returned_publications.keys() - {neighbor}
                 )
+                if is_marked and not (is_routed or neighbor == next_hop):
+                    received = self._received_notices.get(neighbor)
+                    is_marked = received is not None and received.has_route
+                notice = WeatherNotice(announcement, self._distance, is_routed, is_marked)
                 self._send_notice(neighbor, notice)
-        if (next_hop := route if has_route else parent) != self._next_hop:
+        if next_hop != self._next_hop:
             self._next_hop = next_hop
             self._sent_publications.clear()
         for zone in (*self._own_zones, *self._requests):
@@ -154,6 +171,10 @@ class WeatherRelay:
         distance = min(notice.distance + isinstance(source, BorderLink), UNKNOWN_DISTANCE)
         self._adopt_announcement(notice.announcement, distance)
         self._received_notices[source] = notice
+        if notice.has_former_gateway and self._is_current(notice):
+            self._returned_publications.setdefault(source, {})
+        else:
+            self._returned_publications.pop(source, None)
         self.update_routes()
 
     def _adopt_announcement(self, announcement: Announcement, distance: int) -> None:
@@ -162,6 +183,7 @@ class WeatherRelay:
         if announcement.publication > known_publication:
             self._announcement, self._distance = announcement, distance
             self._sent_notices, self._received_notices, self._sent_publications = {}, {}, {}
+            self._returned_publications = {}
         elif announcement.publication == known_publication:
             self._distance = min(self._distance, distance)
 
@@ -214,19 +236,21 @@ class WeatherRelay:
             and self._is_current(received)
             and received.distance <= notice.distance
             and notice.has_route == (sent is not None and sent.has_route)
+            and notice.has_former_gateway == (sent is not None and sent.has_former_gateway)
         )
         if notice != sent and not is_known:
             self._sent_notices[neighbor] = notice
             self._send_message(neighbor, notice)
 
-    def _handle_reply(self, reply: WeatherReply) -> None:
+    def _handle_reply(self, source: Neighbor, reply: WeatherReply) -> None:
         if self._announcement is None:
             return
         # `publication` is not signed. A false one must not hide the publications that follow.
         publication = min(reply.publication, self._announcement.publication)
         self._store.add_reply(replace(reply, publication=publication), self._own_zones)
-        if reply.known_publication <= self._sent_publications.get(reply.zone, -1):
-            del self._sent_publications[reply.zone]
+        for sent in self._sent_publications, self._returned_publications.get(source, {}):
+            if reply.known_publication <= sent.get(reply.zone, -1):
+                del sent[reply.zone]
         if not self._port.has_field_links:
             for neighbor, request in list(self._requests.get(reply.zone, {}).items()):
                 if self._store.can_answer(request):
@@ -235,16 +259,19 @@ class WeatherRelay:
 
     def _advance_zone(self, zone: str) -> None:
         """Queue the requests that the store can answer, and forward one that covers the others."""
-        store, known_publications = self._store, []
-        for request in self._requests.get(zone, {}).values():
+        # By neighbor, or None for this device.
+        store, known_publications = self._store, dict[Neighbor | None, int]()
+        for neighbor, request in self._requests.get(zone, {}).items():
             if store.can_answer(request):
                 self._ready_zones[zone] = None
             else:
-                known_publications.append(request.known_publication)
+                known_publications[neighbor] = request.known_publication
         if zone in self._own_zones:
-            known_publications.append(store.get_publication(zone))
+            known_publications[None] = store.get_publication(zone)
+        if self._returned_publications:
+            self._return_request(zone, known_publications)
         if known_publications and self._announcement and self._next_hop != NO_DEVICE:
-            known_publication = min(known_publications)
+            known_publication = min(known_publications.values())
             if known_publication < self._sent_publications.get(
                 zone, self._announcement.publication
             ):
@@ -252,6 +279,20 @@ class WeatherRelay:
                 self._send_message(self._next_hop, WeatherRequest(zone, known_publication))
                 is_field = self._port.has_field_links
                 self._schedule_probe(FIELD_PROBE_SECONDS if is_field else STREAM_PROBE_SECONDS)
+
+    def _return_request(self, zone: str, known_publications: dict[Neighbor | None, int]) -> None:
+        """Pass toward the former gateways the requests that come from the present ones."""
+        assert self._announcement is not None
+        newest_publication = self._announcement.publication
+        if self._store.gateway_publication < newest_publication:
+            notices = self._sent_notices.items()
+            marked = {key for key, notice in notices if notice.has_former_gateway}
+            known_publications = {k: v for k, v in known_publications.items() if k in marked}
+        known_publication = min(known_publications.values(), default=newest_publication)
+        for neighbor, sent in self._returned_publications.items():
+            if known_publication < sent.get(zone, newest_publication):
+                sent[zone] = known_publication
+                self._send_message(neighbor, WeatherRequest(zone, known_publication))
 
     def _schedule_probe(self, delay_seconds: float) -> None:
         """Replace a later probe, since a request for a zone without weather stays unanswered."""
@@ -267,7 +308,9 @@ class WeatherRelay:
             return
         self._probe_time = math.inf
         if self._sent_publications and self._announcement and type(self._next_hop) is BorderLink:
-            notice = WeatherNotice(self._announcement, self._distance, False)
+            sent = self._sent_notices.get(self._next_hop)
+            is_marked = sent is not None and sent.has_former_gateway
+            notice = WeatherNotice(self._announcement, self._distance, False, is_marked)
             self._send_message(self._next_hop, notice)
             self._schedule_probe(min(2 * delay_seconds, MAX_PROBE_SECONDS))
 

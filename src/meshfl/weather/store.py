@@ -75,6 +75,8 @@ class WeatherStore:
         self._verified_digests: dict[str, bytes] = {}
         # When the replies of this store's relays will have left, at their permitted rate.
         self.idle_time = -math.inf
+        # A publication, and the one device that tells its gateways of this former gateway.
+        self._marking_device = (0, 0)
 
     @property
     def announcement(self) -> Announcement | None:
@@ -131,6 +133,14 @@ class WeatherStore:
         """Return whether this is a gateway of the newest publication, and of all that it stores."""
         publications = (log.max_publication for log in self.logs.values())
         return self.gateway_publication >= max(1, self.publication, *publications)
+
+    def claim_former_gateway(self, index: int) -> bool:
+        """Return whether this is a former gateway, for the first `index` in each publication."""
+        if not (self.logs and 0 < self.gateway_publication < self.publication):
+            return False
+        if self._marking_device[0] != self.publication:
+            self._marking_device = self.publication, index
+        return self._marking_device[1] == index
 
     def add_announcement(self, announcement: Announcement) -> None:
         """Raise ProtocolError for an invalid signature."""

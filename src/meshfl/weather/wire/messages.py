@@ -54,6 +54,9 @@ class WeatherNotice(WireStruct, frozen=True, tag=130):
     distance: Annotated[int, Meta(ge=0, le=UNKNOWN_DISTANCE)]
     # Only for the sender's parent: the sender's subtree has a gateway or a border toward one.
     has_route: bool
+    # Only on the routes to the gateways: the sender leads to a gateway of an earlier publication.
+    # Release 0.5.0 drops the field.
+    has_former_gateway: bool = False
 
 
 class WeatherRequest(WireStruct, frozen=True, tag=131):
