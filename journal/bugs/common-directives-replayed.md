@@ -9,6 +9,6 @@ The reversal of rollbacks matched their targets against the whole kept history.
 
 **Rejected.** Refusing the command without such a gateway would leave an operator with one gateway unable to end the conflict.
 
-**Later.** That inference [signed a refused directive again](refused-directive-signed-again.md), and now serves only nodes of 0.5.0.
+**Later.** That inference [signed a refused directive again](refused-directive-signed-again.md), and now serves only a branch that no node has any more.
 
 **Tests.** `test_a_superseded_horizon_from_before_the_fork_is_not_set_again`, `test_only_the_rollback_after_the_fork_is_reversed`.

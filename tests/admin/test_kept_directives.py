@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from meshfl.admin.resolution import _restore_settings, _reverse_rollbacks, list_kept_directives
 from meshfl.client.schema import FleetInfo, RollbackInfo
@@ -102,6 +103,7 @@ def list_signed_directives(common, changed_settings, rollback_ranges):
         cluster_id="c1", frozen=False, rollback=rollback, rollback_ranges=rollback_ranges
     )
     fleet = FleetInfo("f", 40, "", 5, [cluster], [], None, len(common) + 1, changed_settings, "ab")
+    fleet = replace(fleet, protocol_level=2)
     return list_kept_directives(SimpleNamespace(registry=registry), fleet, [])
 
 

@@ -240,6 +240,31 @@ def test_a_resolution_repeats_no_refused_directive_from_before_the_fork(
     wait_until(lambda: fleet.get_client(0).get_fleet().clusters[0].frozen)
 
 
+def test_a_gateway_on_the_kept_branch_suffices_to_restore_each_setting(create_fleet):
+    """Both branches end with a freeze. The discarded one returns to the horizon of node.toml."""
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    horizon = read_registry(fleet.state).nodes[0].config.settings.horizon
+    common = {"horizon": horizon + 1, "gossip_steps": 2}
+    assert all(api.set_settings(fleet.state, dict([pair])) for pair in common.items())
+    copy, urls = copy_state(fleet), [fleet.get_entry(node).api_url for node in range(3)]
+    isolate_last_node(fleet, True)
+    kept = {"training_sample_size": 128}
+    api.set_settings(fleet.state, kept, urls=urls[2:], wait_seconds=0)
+    api.set_frozen(fleet.state, True, urls=urls[2:], wait_seconds=0)
+    for value in horizon + 2, horizon:
+        assert api.set_settings(copy, {"horizon": value}, urls=urls[:1])
+    assert api.set_frozen(copy, True, urls=urls[:1])
+    isolate_last_node(fleet, False)
+    client = fleet.get_client(2)
+    wait_until(
+        lambda: client.get_fleet().applied_change_count == 5 and client.get_changes().conflict
+    )
+    wait_until(lambda: len(client.get_changes().branch_revocations) == 5)
+    run_device_command(fleet.state, "publish", "--keep", "local", "--url", urls[2])
+    wait_until(lambda: client.get_fleet().changed_settings == common | kept)
+
+
 def test_a_resolution_repeats_no_rollback_from_before_the_fork(create_fleet):
     fleet = create_fleet(6, 1)
     fleet.start_all()

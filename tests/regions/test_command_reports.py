@@ -60,6 +60,22 @@ def test_a_receipt_from_a_border_device_that_is_cut_off_is_no_success(create_tow
     assert get_change_counts(fleet, range(4, 7)) == [0] * 3
 
 
+def test_a_directive_that_only_a_cut_off_device_has_is_not_published(
+    create_towns, monkeypatch, caplog
+):
+    monkeypatch.setattr(delivery, "ATTEMPT_COUNT", 2)
+    fleet = create_towns([3, 5], 8, [BRIDGE])
+    options = start_with_gateway(fleet)
+    isolate_node(fleet, 3, range(4, 8))
+    with pytest.raises(MeshflError, match=r"region 'b'.*no contact with a majority"):
+        run_command("fleet", "freeze", "--wait", 2, *options)
+    options = "--state", fleet.state, "--url", fleet.get_entry(3).api_url, "--region", "b"
+    result = run_command("fleet", "resume", "--wait", 0, *options)
+    assert result.exit_code == 0 and "Published" not in result.output
+    assert "no contact with a majority" in caplog.text
+    assert get_change_counts(fleet, range(4, 8)) == [0] * 4
+
+
 def test_a_change_that_cuts_its_own_route_is_confirmed(create_towns):
     fleet = create_towns([3, 3], 2, [BRIDGE])
     options = start_with_gateway(fleet)

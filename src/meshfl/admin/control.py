@@ -1,5 +1,6 @@
 """`meshfl fleet`: signs a directive, gives it to a running node and waits for its epoch."""
 
+import logging
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -52,6 +53,8 @@ _REFUSAL_REASONS = {
     "aggregation_mode": "devices read it when they start; edit node.toml on all nodes",
     "eviction_timeout_seconds": "it has no effect",
 }
+
+logger = logging.getLogger(__name__)
 
 
 class ControlArguments(TypedDict, total=False):
@@ -380,8 +383,11 @@ def _describe_delay(change: "FleetChange") -> str:
 def _wait_for_directive(
     change: "FleetChange", client: FleetClient, directive: Directive, wait_seconds: float
 ) -> FleetInfo | None:
-    """Return an epoch that has applied the newest change of the registry, or None on timeout."""
-    from meshfl.admin.delivery import RETRY_SECONDS, upload_changes
+    """Return an epoch that has applied the newest change of the registry, or None on timeout.
+
+    A timeout is an error, or a warning as in FleetChange.has_failed, if no majority has the change.
+    """
+    from meshfl.admin.delivery import RETRY_SECONDS, Outcome, upload_changes
     from meshfl.admin.gateways import find_gateways
     from meshfl.admin.publishing import ChangeConflictError, catch_up_registry
     from meshfl.node.changes import list_chain_hashes
@@ -412,6 +418,12 @@ def _wait_for_directive(
             ):
                 return fleet
         if time.monotonic() >= deadline:
+            if is_isolated:
+                raise MeshflError(change.describe_problem())
+            if change.delivery.outcome is Outcome.ISOLATED and not change.has_failed:
+                name = state.registry.region.name
+                label = name and f"{describe_regions([name])}: "
+                logger.warning("warning: %s%s", label, change.describe_problem())
             return None
         time.sleep(RETRY_SECONDS if is_isolated else POLL_SECONDS)
 

@@ -1,6 +1,7 @@
 """The running nodes through which the operator reads and publishes signed changes."""
 
 import math
+import re
 import threading
 import time
 from bisect import bisect_left, bisect_right
@@ -14,6 +15,7 @@ from itertools import accumulate
 from pathlib import Path
 
 from msgspec import MsgspecError, json
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from meshfl.admin.node_selection import select_nodes
@@ -36,6 +38,7 @@ POLL_SECONDS = 0.1
 # about sqrt(n) hops across.
 MIN_SEARCH_TIMEOUT_SECONDS = 5.0
 SEARCH_SECONDS_PER_HOP = 1.0
+_PRESENT_COUNT_PATTERN = re.compile(r": (\d+) voters? present")
 _FINDER_LOCK = threading.Lock()
 _RECEIPT_DECODER = json.Decoder(ChangeReceipt)
 
@@ -47,6 +50,11 @@ class Gateway:
     client: NodeClient
     # The node's chain when it was reached.
     head: ChangePage
+
+    @property
+    def is_previous_release(self) -> bool:
+        """Release 0.5.0 omits `voter_index_limit`. A node without a roster counts as current."""
+        return self.head.revoked_voter_count is not None and not self.head.voter_index_limit
 
     def count_common_changes(self, chain_hashes: Sequence[bytes]) -> int:
         """Return the length of the prefix that the node shares with a chain."""
@@ -104,10 +112,23 @@ def post_changes(
     except MsgspecError as error:
         raise NodeError(client.url, f"invalid response to POST {path}: {error}") from None
     except NodeError as error:
-        # Release 0.5.0 lacks that route.
-        if confirms_majority and error.status == HTTPStatus.NOT_FOUND:
-            return post_changes(client, changes, confirms_majority=False)
-        raise
+        if not (confirms_majority and error.status == HTTPStatus.NOT_FOUND):
+            raise
+    # Release 0.5.0 lacks that route, and `reaches_majority`.
+    is_connected = _shows_majority(client)
+    receipt = post_changes(client, changes, confirms_majority=False)
+    return replace(receipt, reaches_majority=is_connected)
+
+
+def _shows_majority(client: NodeClient) -> bool:
+    """Read the count of the last wave from the states that a node of release 0.5.0 reports."""
+    roster_size = client.get_fleet().roster_size
+    for group in client.get_summary().groups:
+        count = _PRESENT_COUNT_PATTERN.search(group.reason or "")
+        present_count = int(count[1]) if count else roster_size
+        if group.state != "stopped" and 2 * present_count > roster_size:
+            return True
+    return False
 
 
 def search_bodies(gateways: Sequence[Gateway], node_count: int, missing: BitMap) -> Iterator[bytes]:

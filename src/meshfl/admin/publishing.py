@@ -208,6 +208,12 @@ def synchronize_changes(
         gateways = _select_generation(state, find_gateways(state, urls), may_adopt=True)
         if kept_side and not gateways:
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
+        current_gateways = [gateway for gateway in gateways if not gateway.is_previous_release]
+        if kept_side and not current_gateways:
+            raise MeshflError(
+                "nodes of release 0.5.0 do not report all effects of a discarded branch, so "
+                "nothing was changed; restart one node with this release, and pass it with --url"
+            )
         state.transaction = transaction = OperatorTransaction(state_directory)
         former_changes = list(state.registry.changes)
         discarded_directories = _discard_conflict(state, gateways) if kept_side == "fleet" else []
@@ -222,7 +228,8 @@ def synchronize_changes(
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
             encoded = {item for gateway in gateways for item in gateway.head.branch_revocations}
             shared = list(map(decode_branch_revocation, encoded))
-            directives = list_kept_directives(state, _get_newest_fleet(gateways), chains, shared)
+            fleet = _get_newest_fleet(current_gateways)
+            directives = list_kept_directives(state, fleet, chains, shared)
             issue_resolution(state, max(terms) + 1, directives)
             for directory in filter(Path.exists, discarded_directories):
                 name = f"discarded-{max(terms)}-{directory.name}"

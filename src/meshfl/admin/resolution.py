@@ -1,5 +1,6 @@
 """The signed changes that end a conflict between two branches of changes."""
 
+import logging
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
@@ -13,6 +14,7 @@ from meshfl.admin.registry import OperatorState
 from meshfl.admin.replay import apply_change
 from meshfl.admin.revocation import revoke_missing_devices
 from meshfl.client.schema import ClusterInfo, FleetInfo
+from meshfl.errors import MeshflError
 from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.changes import (
     DeviceRevocation,
@@ -27,6 +29,7 @@ from meshfl.node.changes import (
     split_change,
 )
 from meshfl.protocol.directive_targets import resolve_cluster_id
+from meshfl.protocol.levels import FIRST_LEVEL, RELEASE
 from meshfl.protocol.policy import (
     MODEL_SETTINGS,
     TRIED_SETTINGS,
@@ -40,6 +43,8 @@ from meshfl.protocol.policy import (
     find_first_epoch,
 )
 from meshfl.protocol.settings import FleetSettings
+
+logger = logging.getLogger(__name__)
 
 
 def issue_resolution(state: OperatorState, term: int, directives: Sequence[Directive] = ()) -> None:
@@ -85,7 +90,8 @@ def list_kept_directives(
     elif branch := _find_shared_branch(shared, applied_hash, kept_hashes):
         start, other_chains = branch[0].fork_count, [[item.signed_change for item in branch]]
     else:
-        # Release 0.5.0 shares no directives. The branch forks at or before its last one.
+        _check_branch_is_lost(fleet)
+        # The branch forks at or before its last directive.
         start = fleet.applied_change_count - 1
         earlier = {sequence: item for sequence, item in directives.items() if sequence < start}
         missing = _select_missing_directives(earlier, fleet)
@@ -106,6 +112,20 @@ def list_kept_directives(
     known = discarded if applied or branch else None
     rollbacks = _reverse_rollbacks(directives.values(), known, fleet)
     return [*settings, *_restore_freezes(common, frozen), *rollbacks, *pending]
+
+
+def _check_branch_is_lost(fleet: FleetInfo) -> None:
+    """Raise MeshflError if nodes of release 0.5.0, which share no directives, may have it."""
+    releases = set(fleet.health.release_counts if fleet.health else ())
+    if fleet.protocol_level == FIRST_LEVEL and releases != {RELEASE}:
+        raise MeshflError(
+            "no reached node has the branch that the epochs have applied, so nothing was changed; "
+            "also pass a node that stores it with --url, or first upgrade all nodes"
+        )
+    logger.warning(
+        "warning: no node has passed on the branch that the epochs have applied, so its start was "
+        "inferred; check the settings, freezes and rollbacks in `meshfl status`"
+    )
 
 
 def _find_shared_branch(

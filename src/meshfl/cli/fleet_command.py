@@ -172,7 +172,7 @@ def run_weather(
 
 def _report_outcome(fleet: FleetInfo | None) -> None:
     if fleet is None:
-        print("Published, but not yet in effect. `meshfl status` shows what the fleet waits for.")
+        print("Stored, but not yet in effect. `meshfl status` shows what the fleet waits for.")
     elif fleet.region_names and not fleet.region:
         print("In effect in all regions.")
     else:
