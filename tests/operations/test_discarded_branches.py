@@ -260,7 +260,7 @@ def test_a_gateway_on_the_kept_branch_suffices_to_restore_each_setting(create_fl
     wait_until(
         lambda: client.get_fleet().applied_change_count == 5 and client.get_changes().conflict
     )
-    wait_until(lambda: len(client.get_changes().branch_revocations) == 5)
+    wait_until(lambda: len(client.get_changes().branch_directives) == 5)
     run_device_command(fleet.state, "publish", "--keep", "local", "--url", urls[2])
     wait_until(lambda: client.get_fleet().changed_settings == common | kept)
 

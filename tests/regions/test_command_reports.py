@@ -89,8 +89,11 @@ def test_a_change_that_cuts_its_own_route_is_confirmed(create_towns):
 @pytest.mark.parametrize("town", [0, 1], ids=["near", "far"])
 def test_the_replacement_of_the_only_border_node_is_confirmed(create_towns, transport, town):
     fleet = create_towns([4, 4], 8, [BRIDGE], transport)
+    fleet.start_all()
     nodes = {fleet.get_device_id(node): node for node in range(8)}
-    options = start_with_gateway(fleet, nodes[fleet.towns[0][1]])
+    gateway = fleet.get_client(nodes[fleet.towns[0][1]])
+    wait_until(gateway.enter_region("b").get_fleet)
+    options = "--state", fleet.state, "--url", gateway.url
     border_node = nodes.pop(device_id := fleet.towns[town][0])
     result = run_command("device", "replace", device_id, *options)
     assert result.exit_code == 0 and result.output.count("Published") == 2, result.output

@@ -61,7 +61,7 @@ def test_the_revocation_of_a_running_region_ends_its_polls_in_all_others(tmp_pat
         wait_until(lambda: get_metric(gateway, name, region="b") == 0)
         revoke_devices(fleet.state, fleet.towns[1], "--url", gateway.url)
         wait_until(lambda: get_metric(gateway, name, region="b") is None)
-        assert [region.name for region in FleetClient([gateway]).get_status().regions] == [
+        assert [region.region for region in FleetClient([gateway]).get_status().regions] == [
             "a",
             "c",
         ]

@@ -139,17 +139,19 @@ def test_each_zone_arrives_although_three_gateways_publish_in_quick_succession(
             check_issues(simulation, issues)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+@pytest.mark.xfail(
+    strict=True, raises=(AssertionError, KeyError), reason="docs/reference/known-issues.md"
+)
 def test_a_zone_arrives_although_each_region_has_a_later_gateway():
     with start_simulation("lan", 2, region_size=40) as simulation:
         simulation.run_for(4)
         hosts, regions = simulation.get_hosts(), simulation.plan.node_regions
         node = max(hosts, key=lambda node: (regions[node], min(hosts[node].specs)))
         simulation.apply_action(StopNode(node, "crash"))
-        simulation.post_weather(build_weather_post(0, 1, build_issues(ZONES, [0])))
+        simulation.post_weather(build_weather_post(0, 1, issues := build_issues(ZONES, [0])))
         simulation.run_for(4)
         simulation.apply_action(StartNode(node, "blank"))
         for region in range(len(simulation.plan.list_regions())):
             simulation.post_weather(build_weather_post(0, 2, []), region)
         simulation.run_for(10)
-        assert all(host.weather.find_store(min(host.specs)).logs for host in hosts.values())
+        check_issues(simulation, issues)

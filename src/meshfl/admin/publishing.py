@@ -226,7 +226,7 @@ def synchronize_changes(
             check_kept_rotations(state, chains)
             _mark_unpublished_bodies(state, gateways)
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
-            encoded = {item for gateway in gateways for item in gateway.head.branch_revocations}
+            encoded = {item for gateway in gateways for item in gateway.head.branch_directives}
             shared = list(map(decode_branch_revocation, encoded))
             fleet = _get_newest_fleet(current_gateways)
             directives = list_kept_directives(state, fleet, chains, shared)

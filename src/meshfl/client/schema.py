@@ -417,6 +417,8 @@ class ChangePage(Struct, frozen=True):
     voter_index_limit: int = 0
     # As in ChangeReceipt.
     reaches_majority: bool = True
+    # Like `branch_revocations`, for the directives. They have no effect.
+    branch_directives: list[bytes] = []
 
 
 class ChangeReceipt(Struct, frozen=True):

@@ -14,7 +14,8 @@ from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH, CONFIRMED_CHANGES_
 from meshfl.errors import InputError, StorageError
 from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.assembly import Node
-from meshfl.node.changes import open_change
+from meshfl.node.branch_revocations import is_revoking
+from meshfl.node.changes import open_change, skip_verification
 from meshfl.node.credentials import hash_certificate
 from meshfl.node.http.requests import BodyReader, build_error, build_json, decode_body, parse_query
 from meshfl.node.majority_contact import MajorityCheck, reaches_majority, wait_for_peers
@@ -48,7 +49,10 @@ class ChangeHandlers:
             if (byte_count := byte_count + len(signed_changes[-1])) >= schema.CHANGE_PAGE_BYTES:
                 break
         parent_hash = changes.get_hash(query.start)
-        revocations = () if query.start else changes.branch_revocations.values()
+        revocations, directives = list[bytes](), list[bytes]()
+        for item in () if query.start else changes.branch_revocations.values():
+            change = open_change(item.signed_change, skip_verification)
+            (revocations if is_revoking(change) else directives).append(msgpack.encode(item))
         config, history = self._node.config, self._node.credentials.authorities
         roster = self._node.host.newest_epoch.roster
         revoked_count = changes.revoked_devices.intersection_cardinality(roster)
@@ -63,7 +67,8 @@ class ChangeHandlers:
             changes=signed_changes,
             shared_settings=select_shared_settings(config.settings)
             | {"transport": config.transport},
-            branch_revocations=list(map(msgpack.encode, revocations)),
+            branch_revocations=revocations,
+            branch_directives=directives,
             revoked_voter_count=revoked_count if roster else None,
             epoch=self._node.host.newest_epoch.number,
             region=self._node.region.name,
