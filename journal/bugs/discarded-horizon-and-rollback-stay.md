@@ -11,3 +11,6 @@ a kept directive names, so a later resolution reverses none again.
 **Cost.** Training restarts, or loses the rounds since the discarded rollback. All versions stay saved.
 
 **Test.** `test_a_resolution_reverses_a_discarded_horizon_despite_its_freeze`, `test_a_resolution_restores_the_frozen_model_after_a_discarded_rollback` and tests/admin/test_kept_directives.py.
+
+**Later.** An independent test found that a discarded rollback from before `recover --destroyed` stayed in effect silently. No rollback reaches a former generation, so the command now
+names it (`test_a_discarded_rollback_from_before_a_recovery_is_named`).

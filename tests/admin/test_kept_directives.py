@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from meshfl.admin import resolution
 from meshfl.admin.resolution import _restore_settings, _reverse_rollbacks, list_kept_directives
 from meshfl.client.schema import FleetInfo, RollbackInfo
 from meshfl.protocol.policy import (
@@ -119,6 +120,12 @@ def test_a_superseded_horizon_from_before_the_fork_is_not_set_again():
 def test_only_the_rollback_after_the_fork_is_reversed(ranges):
     common = [Rollback("c1", version) for version, _ in ranges[:-1]]
     assert list_signed_directives(common, {}, ranges) == [Rollback("c1", 20)]
+
+
+def test_a_discarded_rollback_from_before_a_recovery_is_named(monkeypatch, caplog):
+    monkeypatch.setattr(resolution, "_list_discarded_directives", lambda *_: [Rollback("g0-c1", 3)])
+    assert list_signed_directives([], {}, []) == []
+    assert "rollback of g0-c1 to version 3 cannot be reversed" in caplog.text
 
 
 ROLLBACK, FREEZE = Rollback("c1", 5), SetFrozen(True)

@@ -265,6 +265,24 @@ def test_a_gateway_on_the_kept_branch_suffices_to_restore_each_setting(create_fl
     wait_until(lambda: client.get_fleet().changed_settings == common | kept)
 
 
+def test_a_conflict_with_a_longer_branch_is_reported_after_its_nodes_are_lost(create_fleet):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    copy, urls = copy_state(fleet), [fleet.get_entry(node).api_url for node in range(3)]
+    isolate_last_node(fleet, True)
+    api.set_frozen(fleet.state, True, urls=urls[2:], wait_seconds=0)
+    for step_count in 2, 3, 4:
+        assert api.set_settings(copy, {"gossip_steps": step_count}, urls=urls[:1])
+    isolate_last_node(fleet, False)
+    client = fleet.get_client(2)
+    wait_until(lambda: client.get_fleet().applied_change_count == 3)
+    wait_for_epochs(fleet)
+    fleet.stop_node(2)
+    fleet.kill_nodes(0, 1)
+    fleet.start_node(2)
+    assert "the newest epoch" in (wait_until(client.get_fleet).change_conflict or "")
+
+
 def test_a_resolution_repeats_no_rollback_from_before_the_fork(create_fleet):
     fleet = create_fleet(6, 1)
     fleet.start_all()

@@ -11,11 +11,13 @@ import pytest
 from meshfl.admin import delivery, enrollment, gateways
 from meshfl.admin.regional_changes import RegionalChanges, read_unpublished
 from meshfl.admin.registry import read_registry
+from meshfl.client.node import NodeClient
 from meshfl.errors import InputError, MeshflError
 from meshfl.faults.actions import NodeConditions
 from meshfl.launcher.fault_commands import ApplyConditions, BlockPeers
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.options import ExitCode
+from tests.operations.test_change_conflicts import copy_state
 from tests.support.commands import revoke_devices, run_command, run_json
 from tests.support.waiting import wait_until
 
@@ -350,3 +352,36 @@ def test_an_island_with_a_border_link_moves_with_its_zone_and_links(create_towns
     assert (lone.weather_zone, mate.weather_zone) == ("north", "south")
     assert {registry.device_ids[index] for index in lone.neighbors} == {a0, "new", "mate"}
     assert not log.borders.list_links([], range(len(registry.device_ids)))
+
+
+def alternate_nodes(monkeypatch, clients):
+    """Send the next reads of the changes to `clients` in turn, as a changing border device does."""
+    get_changes, remaining = NodeClient.get_changes, iter(clients)
+
+    def get_redirected_changes(client, *arguments, **options):
+        return get_changes(next(remaining, client), *arguments, **options)
+
+    monkeypatch.setattr(NodeClient, "get_changes", get_redirected_changes)
+
+
+def test_a_node_that_lacks_the_newest_change_is_no_conflict(create_towns, monkeypatch):
+    fleet = create_towns([4], 4)
+    fleet.start_all()
+    urls = [fleet.get_entry(node).api_url for node in range(4)]
+    isolate_node(fleet, 3, range(3))
+    fleet.run_command("link", "remove", *fleet.towns[0][:2], "--url", urls[0])
+    alternate_nodes(monkeypatch, map(fleet.get_client, [0, 3]))
+    assert "Published" in fleet.run_command("link", "add", *fleet.towns[0][:2], "--url", urls[0])
+
+
+def test_keep_fleet_adopts_no_local_change_from_another_node(create_towns, monkeypatch):
+    fleet = create_towns([4], 4)
+    fleet.start_all()
+    urls, copy = [fleet.get_entry(node).api_url for node in range(4)], copy_state(fleet)
+    isolate_node(fleet, 3, range(3))
+    fleet.run_command("fleet", "set", "gossip_steps=2", "--wait", 0, "--url", urls[3])
+    run_command("fleet", "set", "gossip_steps=3", "--state", copy, "--url", urls[0])
+    # The head and the comparison come from the fleet's branch, and the download from the local one.
+    alternate_nodes(monkeypatch, map(fleet.get_client, [0, 0, 3, 3]))
+    fleet.run_command("device", "publish", "--keep", "fleet", "--url", urls[0])
+    assert read_registry(fleet.state).changes[0] == read_registry(copy).changes[0]

@@ -5,7 +5,7 @@ import re
 import threading
 import time
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -13,6 +13,7 @@ from functools import lru_cache
 from http import HTTPStatus
 from itertools import accumulate
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec import MsgspecError, json
 from msgspec.structs import replace
@@ -38,14 +39,34 @@ POLL_SECONDS = 0.1
 # about sqrt(n) hops across.
 MIN_SEARCH_TIMEOUT_SECONDS = 5.0
 SEARCH_SECONDS_PER_HOP = 1.0
+# Each wave can change the device at which requests cross a border.
+MAX_CHANGED_CHAIN_COUNT = 10
+T = TypeVar("T")
 _PRESENT_COUNT_PATTERN = re.compile(r": (\d+) voters? present")
 _FINDER_LOCK = threading.Lock()
 _RECEIPT_DECODER = json.Decoder(ChangeReceipt)
 
 
+class ChangedChainError(NodeError):
+    def __init__(self, url: str) -> None:
+        cause = "nodes with different signed changes answered in turn; repeat the command"
+        super().__init__(url, cause, HTTPStatus.CONFLICT)
+
+
+def repeat_on_changed_chain(read_gateways: Callable[[], T]) -> T:
+    """`read_gateways` must find its gateways anew, and save nothing before its last request."""
+    for _ in range(MAX_CHANGED_CHAIN_COUNT):
+        with suppress(ChangedChainError):
+            return read_gateways()
+    return read_gateways()
+
+
 @dataclass(frozen=True)
 class Gateway:
-    """Methods raise NodeError. Across a border, each request may reach another node."""
+    """Methods raise NodeError. Across a border, each request may reach another node.
+
+    So each read raises ChangedChainError, unless it is from the node or the chain of `head`.
+    """
 
     client: NodeClient
     # The node's chain when it was reached.
@@ -60,7 +81,7 @@ class Gateway:
         """Return the length of the prefix that the node shares with a chain."""
 
         def differs_at(count: int) -> bool:
-            page = self.client.get_changes(count, limit=0)
+            page = self._check_page(self.client.get_changes(count, limit=0))
             return page.parent_hash != chain_hashes[count].hex()
 
         limit = min(len(chain_hashes) - 1, self.head.change_count)
@@ -70,9 +91,15 @@ class Gateway:
 
     def download_changes(self, start: int) -> list[bytes]:
         changes: list[bytes] = []
-        while page := self.client.get_changes(start + len(changes)).changes:
+        while page := self._check_page(self.client.get_changes(start + len(changes))).changes:
             changes += page
         return changes
+
+    def _check_page(self, page: ChangePage) -> ChangePage:
+        is_other_chain = page.node != self.head.node and page.head_hash != self.head.head_hash
+        if is_other_chain or page.parent_hash is None:
+            raise ChangedChainError(self.client.url)
+        return page
 
     def upload_changes(
         self, changes: Sequence[bytes], start: int, *, confirms_majority: bool = False

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Literal
 
 from meshfl.admin.delivery import Delivery, Outcome, deliver_changes
-from meshfl.admin.gateways import Gateway, find_gateways, search_bodies
+from meshfl.admin.gateways import Gateway, find_gateways, repeat_on_changed_chain, search_bodies
 from meshfl.admin.generations import (
     GENERATIONS_FILE,
     adopt_generation,
@@ -151,9 +151,13 @@ class FleetChange:
 
 def begin_change(state: OperatorState, urls: Sequence[str] = ()) -> FleetChange:
     """Catch up. The caller then issues and saves changes."""
-    gateways = _select_generation(state, find_gateways(state, urls))
-    catch_up_registry(state, gateways)
-    return FleetChange(state, gateways, bool(urls))
+
+    def catch_up() -> FleetChange:
+        gateways = _select_generation(state, find_gateways(state, urls))
+        catch_up_registry(state, gateways)
+        return FleetChange(state, gateways, bool(urls))
+
+    return repeat_on_changed_chain(catch_up)
 
 
 def check_node_list(state: OperatorState) -> None:
@@ -204,6 +208,17 @@ def synchronize_changes(
     revokes_missing: bool = False,
 ) -> tuple[FleetChange, int]:
     """Run `meshfl device publish`. Return its result and the number of adopted changes."""
+    arguments = state_directory, urls, kept_side, region_name, revokes_missing
+    return repeat_on_changed_chain(partial(_synchronize_changes, *arguments))
+
+
+def _synchronize_changes(
+    state_directory: Path,
+    urls: Sequence[str],
+    kept_side: KeptSide | None,
+    region_name: str,
+    revokes_missing: bool,
+) -> tuple[FleetChange, int]:
     with open_operator_state(state_directory, region_name) as state:
         gateways = _select_generation(state, find_gateways(state, urls), may_adopt=True)
         if kept_side and not gateways:

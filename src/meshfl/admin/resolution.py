@@ -22,10 +22,8 @@ from meshfl.node.changes import (
     EnrollmentRange,
     LinkChange,
     PolicyChange,
-    compute_chain_hash,
     list_chain_hashes,
     open_change,
-    skip_verification,
     split_change,
 )
 from meshfl.protocol.directive_targets import resolve_cluster_id
@@ -109,6 +107,13 @@ def list_kept_directives(
         # A freeze would refuse these settings, and they end the chains of all rollbacks.
         resumed = _restore_freezes(common, dict.fromkeys(frozen, False))
         return [SetFrozen(False), *settings, *resumed, *pending]
+    for item in discarded:
+        if isinstance(item, Rollback) and item.cluster_id not in frozen:
+            logger.warning(
+                "warning: the discarded rollback of %s to version %d cannot be reversed, because "
+                "that cluster has ended or has a new identifier; check the model of its successor",
+                *(item.cluster_id, item.version),
+            )
     known = discarded if applied or branch else None
     rollbacks = _reverse_rollbacks(directives.values(), known, fleet)
     return [*settings, *_restore_freezes(common, frozen), *rollbacks, *pending]
@@ -132,12 +137,8 @@ def _find_shared_branch(
     shared: Sequence[BranchRevocation], applied_hash: bytes, kept_hashes: Sequence[bytes]
 ) -> list[BranchRevocation]:
     """Return the items of the fork at which the chain with `applied_hash` leaves the kept one."""
-
-    def is_applied(item: BranchRevocation) -> bool:
-        parent_hash = open_change(item.signed_change, skip_verification).parent_hash or b""
-        return compute_chain_hash(parent_hash, item.signed_change) == applied_hash
-
-    forks = (item for item in shared if item.fork_hash in kept_hashes and is_applied(item))
+    applied = (item for item in shared if item.compute_head_hash() == applied_hash)
+    forks = (item for item in applied if item.fork_hash in kept_hashes)
     fork = max(forks, key=lambda item: item.fork_count, default=None)
     return [item for item in shared if fork and item.fork_hash == fork.fork_hash]
 

@@ -419,6 +419,9 @@ class ChangePage(Struct, frozen=True):
     reaches_majority: bool = True
     # Like `branch_revocations`, for the directives. They have no effect.
     branch_directives: list[bytes] = []
+    # The node that answers, and the hash of all of its changes.
+    node: str = ""
+    head_hash: str = ""
 
 
 class ChangeReceipt(Struct, frozen=True):

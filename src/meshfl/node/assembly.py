@@ -249,7 +249,15 @@ class Node:
         changes, policy = self.changes, self.host.newest_epoch.record.policy
         if names := self.transport.change_driver.list_conflicting_peers():
             return describe_conflict(format_names(names))
-        is_comparable = policy.term == changes.term and policy.change_count <= changes.change_count
+        # A longer chain is an extension of this one, unless it is known from a conflict.
+        is_comparable = policy.term == changes.term and (
+            policy.change_count <= changes.change_count
+            or any(
+                item.fork_count < changes.change_count
+                and item.compute_head_hash() == policy.chain_hash
+                for item in changes.branch_revocations.values()
+            )
+        )
         if is_comparable and not policy.follows_chain(changes.directives):
             return describe_conflict("the newest epoch")
         return None

@@ -46,6 +46,11 @@ class BranchRevocation(Struct, frozen=True, array_like=True):
         """Return an identifier of 64 bits."""
         return int.from_bytes(compute_chain_hash(self.fork_hash, self.signed_change)[:8])
 
+    def compute_head_hash(self) -> bytes:
+        """Return the chain hash of the branch up to and including `signed_change`."""
+        parent_hash = open_change(self.signed_change, skip_verification).parent_hash
+        return compute_chain_hash(parent_hash or b"", self.signed_change)
+
 
 def decode_branch_revocation(encoded: bytes) -> BranchRevocation:
     try:

@@ -69,6 +69,8 @@ class ChangeHandlers:
             | {"transport": config.transport},
             branch_revocations=revocations,
             branch_directives=directives,
+            node=config.name,
+            head_hash=changes.head_hash.hex(),
             revoked_voter_count=revoked_count if roster else None,
             epoch=self._node.host.newest_epoch.number,
             region=self._node.region.name,
