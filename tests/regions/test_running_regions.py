@@ -230,7 +230,13 @@ def test_fleet_set_names_a_region_that_lacks_a_quorum(create_towns, has_gateway)
     fleet.kill_nodes(*others)
     wait_until(lambda: "quorum" in (fleet.get_client(survivor).list_devices()[0].reason or ""))
     options = ["--url", fleet.get_entry(0).api_url] * has_gateway
-    output = fleet.run_command("fleet", "set", "gossip_steps=2", "--wait", 5, *options)
+    command = "fleet", "set", "gossip_steps=2", "--wait", 5, *options
+    if has_gateway:
+        # Across a border, the survivor looks like a device that is cut off from a running region.
+        with pytest.raises(MeshflError, match=r"(?s)^region 'b': .*a majority.*other 1 of 2"):
+            fleet.run_command(*command)
+        return
+    output = fleet.run_command(*command)
     [line] = [line for line in output.splitlines() if line.startswith("region 'b'")]
     assert "not yet in effect" in line and "quorum" in line
     assert "In effect in all regions" not in output

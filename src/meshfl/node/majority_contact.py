@@ -24,14 +24,14 @@ def reaches_majority(host: Host) -> bool:
 
 
 async def wait_for_peers(node: Node, sessions: Sequence[PeerSession]) -> bool:
-    """Return whether each has acknowledged the changes, or has ended as a revocation makes it."""
+    """Return whether there are any, and each has acknowledged the changes or has been closed."""
     exchange, get_time = node.transport.change_driver.exchange, node.driver.get_time
     deadline = get_time() + DELIVERY_TIMEOUT_SECONDS
     while any(key in exchange.peers and not exchange.has_same_chain(key) for key in sessions):
         if get_time() > deadline:
             return False
         await asyncio.sleep(DELIVERY_POLL_SECONDS)
-    return True
+    return bool(sessions)
 
 
 class MajorityCheck:
