@@ -369,9 +369,9 @@ def test_a_node_that_lacks_the_newest_change_is_no_conflict(create_towns, monkey
     fleet.start_all()
     urls = [fleet.get_entry(node).api_url for node in range(4)]
     isolate_node(fleet, 3, range(3))
-    fleet.run_command("link", "remove", *fleet.towns[0][:2], "--url", urls[0])
+    fleet.run_command("fleet", "set", "gossip_steps=2", "--url", urls[0])
     alternate_nodes(monkeypatch, map(fleet.get_client, [0, 3]))
-    assert "Published" in fleet.run_command("link", "add", *fleet.towns[0][:2], "--url", urls[0])
+    assert "In effect" in fleet.run_command("fleet", "set", "gossip_steps=3", "--url", urls[0])
 
 
 def test_keep_fleet_adopts_no_local_change_from_another_node(create_towns, monkeypatch):
