@@ -19,3 +19,5 @@ the [full collections](full-collections-block-large-nodes.md) that the growth st
 160,000 devices of other nodes take 0.5 s.
 
 **Tests.** `test_only_a_restart_scans_the_inbox`, `test_a_node_answers_while_it_applies_a_large_enrollment`.
+
+**Later.** [Its devices stop in slices](large-revocation-blocks-node.md).

@@ -52,6 +52,10 @@ class SignedChanges:
         if local in self._devices:
             self._devices[local].tree.require_links((neighbor,))
 
+    def detach_device(self, index: int, now: float) -> None:
+        """Do the slow part of `remove_device` in advance. The device keeps its vote until then."""
+        self._supervisor.remove_device(index, now)
+
     def remove_device(self, index: int, now: float) -> None:
         """Apply the revocation of a device of any node."""
         self._queues.revoked_devices.add(index)

@@ -25,6 +25,8 @@ from meshfl.node.changes import (
     EnrollmentBatch,
     LinkChange,
     PolicyChange,
+    RevocationBatch,
+    RevocationSet,
     SingleChange,
     open_change,
     skip_verification,
@@ -234,8 +236,15 @@ class Node:
             self.change_queue.resume_steps()
 
     def _apply_changes(self, changes: Iterable[Change]) -> Iterator[None]:
-        """Yield only after an enrollment, so that no epoch sees a part of a revocation."""
+        """No epoch sees a part of a revocation: its devices here first stop as in a crash."""
         for whole_change in changes:
+            for index in self._list_revoked_devices(whole_change):
+                del self.device_indexes[self.host.specs[index].device_id]
+                self.host.changes.detach_device(index, self.driver.get_time())
+                self.driver.schedule_slice()
+                yield
+                if self.stopped.done():
+                    return
             for single_change in split_change(whole_change, self.config.name):
                 self._apply_change(single_change, self.driver.get_time())
                 if isinstance(whole_change, EnrollmentBatch):
@@ -244,6 +253,14 @@ class Node:
                     if self.stopped.done():
                         return
         self._update_incarnations(self.driver.get_time())
+
+    def _list_revoked_devices(self, change: Change) -> list[int]:
+        """Return the devices of this node that a change of several devices revokes."""
+        if not isinstance(change, RevocationSet | RevocationBatch):
+            return []
+        parts = split_change(change, self.config.name)
+        indexes = {part.index for part in parts if isinstance(part, DeviceRevocation)}
+        return sorted(indexes & self.host.specs.keys())
 
     def describe_change_conflict(self) -> str | None:
         changes, policy = self.changes, self.host.newest_epoch.record.policy
