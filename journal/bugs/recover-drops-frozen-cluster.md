@@ -15,3 +15,13 @@ local forecasts.
 
 **Left.** If the lost members never return, the survivors serve no version until those are revoked or the cluster is resumed (`test_two_survivors_of_a_frozen_cluster_serve_after_a_recovery`, an expected failure).
 Two members cannot save a version. A timeout would bring this bug back for a slow repair, and serving another cluster's model meanwhile would replace a frozen one.
+
+**No rule keeps all promises here.** Until a lost member returns, the survivors see the same whether it will or not. They can serve one of three things:
+
+| Served | Breaks |
+|---|---|
+| A version of their own cluster, or its model of round 0 | A model is proposed only after 3 members have fsynced it |
+| The last version of the former generation | The served version never falls: a freeze commits its model again after each restart, and the epochs after the newest disk are lost |
+| Another cluster's version, by a merge or as learners | A frozen cluster keeps its model and its members. That was this bug |
+
+Only the operator knows whether the members will return. So `recover` now names each such cluster, with the two commands that merge it.

@@ -260,7 +260,7 @@ def test_two_survivors_of_a_frozen_cluster_serve_after_a_recovery(create_fleet):
     fleet.kill_nodes(0, 1, 2)
     for node in {0, 1, 2} - {survivor}:
         shutil.rmtree(fleet.get_directory(node) / "data")
-    run_json("recover", "--state", fleet.state)
+    assert run_json("recover", "--state", fleet.state)["waiting_cluster_ids"]
     fleet.start_node(survivor)
     client = fleet.get_client(survivor)
     wait_until(lambda: any(device.serving for device in client.list_devices()))

@@ -70,6 +70,7 @@ from meshfl.errors import InputError
 from meshfl.membership.generation_plan import plan_generation
 from meshfl.protocol.policy import Policy, Rollback, find_first_epoch
 from meshfl.protocol.records import (
+    HOLDER_COUNT,
     Epoch,
     Version,
     build_epoch,
@@ -107,6 +108,8 @@ class RecoveryResult(Struct, frozen=True):
     revoked_nodes: list[str] = []
     # By node, the versions of its candidates whose epoch no survivor has. They may have been saved.
     undecided_versions: dict[str, list[int]] = {}
+    # The frozen clusters whose surviving members are too few to hold a version.
+    waiting_cluster_ids: list[str] = []
 
 
 def recover_fleet(
@@ -203,6 +206,12 @@ def recover_fleet(
             for survivor in survivors
             if (numbers := [n for n in survivor.candidate_versions if n > newest_epoch.number])
         },
+        waiting_cluster_ids=[
+            entry.head.cluster_id
+            for entry in epoch.record.clusters
+            if epoch.record.policy.is_cluster_frozen(entry.head.cluster_id)
+            and 0 < entry.member_count < HOLDER_COUNT
+        ],
     )
 
 

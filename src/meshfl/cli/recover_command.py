@@ -116,6 +116,13 @@ def run_recover(
             "keep them with `meshfl export --data-dir DIR --candidates --output DIR`",
             err=True,
         )
+    for cluster_id in result.waiting_cluster_ids:
+        typer.echo(
+            f"warning: the frozen cluster {cluster_id} has under 3 surviving members, which "
+            "forecast from their private models until lost members rejoin; to merge it instead, "
+            f"revoke those or run `meshfl fleet resume --cluster {cluster_id}`",
+            err=True,
+        )
     if as_json:
         print_json(result)
         return
