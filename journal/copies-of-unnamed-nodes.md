@@ -44,3 +44,28 @@ bound, and a strict `xfail` beyond it. `tests/simulator/test_replacements.py` mo
 **No rule without names removes the bound.** Two sides of a cut that share c copied devices have (n + c)/2 voters each. Each side sees exactly what it would see if those devices had one copy and the other side were dead.
 A rule that trains with q voters therefore forks at c = 2q − n, so tolerating more copies is the same as pausing in more cuts. A name breaks that symmetry only if a record has it before the cut,
 which costs 17 bytes per node on every link: 6.8 MB for 400,000 (computed).
+
+## A tag for every node
+
+A name need not have 62 bits. If the record holds b bits of each boot's nonce, only 1 in 2^b pairs of copies are both confirmed, and the margin covers those. `python -m experiments.boot_tags`
+runs the consensus core with such tags, for 2,000 voters and the worst cut, and encodes the tags with the records' codecs:
+
+| Bits | Forks in 5 draws, with 22 / 100 / 480 copies | Bytes per link for 12,500 nodes: first proposal, then each round | For 400,000 nodes |
+|---|---|---|---|
+| 0, as now | 5 / 5 / 5 | | |
+| 2 | 0 / 4 / 5 | 3,503, then 193 | 111,471, then 5,504 |
+| 5 | 0 / 0 / 0 | 7,886, then 294 | 251,847, then 8,528 |
+| 62, the present names for all | 0 / 0 / 0 | 145,150, then 4,083 | 4,768,491, then 136,734 |
+
+So the present mechanism cannot be extended, but **5 bits would reach the bound of old disks, and a region could afford them.** One log of 400,000 would about double its bytes per round, and pay
+252 kB per link in each cold start and after each blackout. The tags were not built into the protocol, because the table is the smaller part:
+
+- A request carries 2,048 claims, so a blackout of 12,500 nodes would take 7 epochs to confirm them, and the churn of 400,000 exceeds that in every round (computed). The claims need a form that merges as votes do.
+- A tag has no room for the epoch of its naming, which keeps the delayed claim of a dead boot from displacing its successor.
+- Every restart would depend on its claim reaching the root, so the wait of 3 rounds needs new runs at full size.
+
+| Rejected on paper | Why |
+|---|---|
+| A provisioned neighbor remembers the boot | A copy can use another neighbor, and requiring most of them takes the vote from each device beside a cut |
+| A quorum also needs a majority of the named nodes | They are the first 256, often of one district, so ordinary cuts would pause the fleet |
+| A voter that has skipped an epoch counts as unconfirmed, and each record lists its restarts | A cut that moves would leave no confirmed majority |
