@@ -13,7 +13,7 @@ follows each of their boots. A device that restarts alone draws its own. A relay
 
 **Result**, measured on 500 machines, of which every ninth was counted. After three such faults, no device voted unconfirmed in a third epoch. With the former code on the same machines, 190 did after one.
 
-**The same mistake elsewhere.** Nodes with one device cannot share a nonce, so over 4,096 of them that restart together still depend on their replies. That needs back-to-back rounds to matter, and was not run.
+**The same mistake elsewhere.** Nodes with one device cannot share a nonce, so over 4,096 of them that restart together still depend on their replies. That needs back-to-back rounds to matter, and is [still open](one-device-nodes-overflow-the-marker-list.md).
 
 **Cost.** None measured. Lists are shorter.
 

@@ -1,5 +1,6 @@
 """A restarted device serves a version within 3 rounds although no reply to its requests arrives."""
 
+import math
 from collections import defaultdict
 
 import pytest
@@ -15,7 +16,8 @@ from tests.support.simulated_fleet import check_promises, collect_entries, get_n
 DEVICE_COUNT, RESTARTED_COUNT, ROUND_SECONDS = 300, 120, 300
 
 
-def test_one_proposal_confirms_all_overdue_devices_on_field_links(monkeypatch):
+def restart_without_replies(monkeypatch):
+    """Return the simulation, and the restarted devices' epochs until their first version."""
     with Simulation(plan_fleet(DEVICE_COUNT, round_seconds=ROUND_SECONDS)) as simulation:
         run_to_round(simulation, 3)
         simulation.run_for(30)
@@ -29,8 +31,19 @@ def test_one_proposal_confirms_all_overdue_devices_on_field_links(monkeypatch):
         head_number, first_versions = get_newest_epoch(simulation).number, {}
         for entry in collect_entries(simulation, 6 * ROUND_SECONDS, Serve):
             first_versions = dict.fromkeys(entry.devices, entry.event.version) | first_versions
+    return simulation, {first_versions.get(index, math.inf) - head_number for index in restarted}
+
+
+def test_one_proposal_confirms_all_overdue_devices_on_field_links(monkeypatch):
+    simulation, epoch_counts = restart_without_replies(monkeypatch)
     check_promises(simulation)
-    assert {first_versions[index] for index in restarted} == {head_number + 2}
+    assert epoch_counts == {2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_more_one_device_nodes_than_a_list_has_nonces_serve_within_3_rounds(monkeypatch):
+    monkeypatch.setattr(freshness, "MAX_LISTED_NONCE_COUNT", RESTARTED_COUNT // 4)
+    assert max(restart_without_replies(monkeypatch)[1]) <= 3
 
 
 @pytest.mark.parametrize(
