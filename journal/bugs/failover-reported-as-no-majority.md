@@ -17,6 +17,9 @@ Simulated on `wisun-150`, 20 seeds with 60 devices, from a random gateway:
 | The root of 7 devices | 0 | 0 | 30 s | 18 s |
 | All but the root's children (a true warning) | | | 8 s | 24 s |
 
+Measured once each on 10 real `dtls` nodes in two regions, a `link remove` across the border took 31 s before. It now takes 25 s after the death of the near proposer, 13 s after that of the far one,
+and 7 s after that of the near border device. An earlier test had seen 63 to 108 s, which fits two or three such timers, but was not reproduced.
+
 What remains is the failover itself, in which each dead link takes about 10 s to time out.
 
 **Cost.** The first true warning after a cut comes 15 s later. A query in a changing tree sends up to 23 more requests.

@@ -91,9 +91,12 @@ def test_a_discarded_rollback_is_reversed(
     assert list(_reverse_rollbacks(kept, discarded, fleet)) == expected
 
 
-def list_signed_directives(common, changed_settings, rollback_ranges):
+def list_signed_directives(common, changed_settings, rollback_ranges, repeated_index=None):
     """The epoch has applied one directive after `common`, on a branch that no gateway has."""
-    linked = {index: SimpleNamespace(directive=item) for index, item in enumerate(common)}
+    linked = {
+        index: LinkedDirective(item, 0, b"", int(index == repeated_index))
+        for index, item in enumerate(common)
+    }
     registry = SimpleNamespace(
         changes=[],
         build_change_log=lambda: SimpleNamespace(directives=linked),
@@ -120,6 +123,12 @@ def test_a_superseded_horizon_from_before_the_fork_is_not_set_again():
 def test_only_the_rollback_after_the_fork_is_reversed(ranges):
     common = [Rollback("c1", version) for version, _ in ranges[:-1]]
     assert list_signed_directives(common, {}, ranges) == [Rollback("c1", 20)]
+
+
+def test_a_rollback_that_a_resolution_has_repeated_counts_once():
+    common = [Rollback("c1", 3), ResolveConflict(), Rollback("c1", 3)]
+    signed = list_signed_directives(common, {}, [(3, 6), (3, 20)], repeated_index=2)
+    assert signed == [Rollback("c1", 20)]
 
 
 def test_a_discarded_rollback_from_before_a_recovery_is_named(monkeypatch, caplog):

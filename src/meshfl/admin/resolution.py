@@ -33,6 +33,7 @@ from meshfl.protocol.policy import (
     TRIED_SETTINGS,
     Activate,
     Directive,
+    LinkedDirective,
     ResolveConflict,
     Rollback,
     SetFrozen,
@@ -77,9 +78,10 @@ def list_kept_directives(
     """
     registry, applied_hash = state.registry, bytes.fromhex(fleet.applied_change_hash)
     kept_hashes = list_chain_hashes(registry.changes)
+    linked_directives = registry.build_change_log().directives
     directives: dict[int, Directive] = {
         sequence: linked.directive
-        for sequence, linked in registry.build_change_log().directives.items()
+        for sequence, linked in linked_directives.items()
         if isinstance(linked.directive, SetSettings | SetFrozen | Rollback | Activate)
     }
     chains = (kept_hashes, *map(list_chain_hashes, other_chains))
@@ -115,7 +117,7 @@ def list_kept_directives(
                 *(item.cluster_id, item.version),
             )
     known = discarded if applied or branch else None
-    rollbacks = _reverse_rollbacks(directives.values(), known, fleet)
+    rollbacks = _reverse_rollbacks(_list_original_rollbacks(linked_directives), known, fleet)
     return [*settings, *_restore_freezes(common, frozen), *rollbacks, *pending]
 
 
@@ -194,6 +196,16 @@ def _restore_settings(
     tried_values = tuple(pair for pair in values if pair[0] in TRIED_SETTINGS)
     other_values = tuple(pair for pair in values if pair not in tried_values)
     return [SetSettings(part) for part in (other_values, tried_values) if part]
+
+
+def _list_original_rollbacks(directives: Mapping[int, LinkedDirective]) -> list[Directive]:
+    """Omit the repetitions of earlier resolutions, since each rollback has run only once."""
+    rollbacks: list[Directive] = []
+    for linked in directives.values():
+        is_repeated = linked.remaining_count > 0 and linked.directive in rollbacks
+        if isinstance(linked.directive, Rollback) and not is_repeated:
+            rollbacks.append(linked.directive)
+    return rollbacks
 
 
 def _reverse_rollbacks(

@@ -1,0 +1,11 @@
+# A second conflict left a discarded rollback in effect
+
+**Found by** an independent test with two conflicts, whose rollbacks had the same target.
+
+**Cause.** `publish --keep` compares the kept chain's rollbacks with the committed ones, by target. The first resolution had signed a kept rollback again, so the chain had it twice, although it ran once.
+
+**Fix.** A repetition that was signed with a resolution does not count.
+
+**Left** (from reading the code). A kept rollback that failed still counts, and would hide a discarded one with the same target.
+
+**Test.** `test_a_rollback_that_a_resolution_has_repeated_counts_once`.
