@@ -192,6 +192,8 @@ class Node:
                 statuses.append(STOPPED_STATUS)
                 continue
             problems = forecasting.list_problems(spec, is_shared=is_shared) if forecasting else []
+            if forecasting and status.state == "insufficient_history":
+                problems += filter(None, [forecasting.describe_sparse_readings(spec.index)])
             statuses.append(node_problems.apply_to_status(status, problems))
         return statuses
 
