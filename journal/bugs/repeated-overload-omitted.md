@@ -5,7 +5,8 @@ site of 2 kW that drew 400 kW was listed at its first reading, and not at its se
 
 **Cause.** The [least probability of 0.5](overload-beyond-the-bound.md) applied only to a reading beyond the forecast's bound. Any earlier high reading lifts that bound. And an incomplete step counted in full.
 
-**Fix.** It applies beyond 1.8 times the median daily peak, which a few overloads do not move. An incomplete step has the weight that it has in the forecast.
+**Fix.** It applies beyond 1.8 times the median daily peak, which a few overloads do not move. Until half of a step has passed, its rest is taken from the previous step.
+A second test found that a first version counted an hourly meter's newest reading toward that median, and gave five minutes only a ninth of the weight.
 
 Measured with the private model and 4 leads, at 2,500 origins of each real fleet whose newest reading exceeds the rating, which is the 90% quantile of the daily peaks:
 

@@ -4,7 +4,7 @@
 
 **Cause.** It summed the raw cells, with its own treatment of clocks.
 
-**Fix.** It uses the meters' converted loads, so it has no treatment of clocks or units left.
+**Fix.** It uses each table's converted loads, so it has no treatment of clocks or units left. A first version used the merged meters, and a second test showed that another file of the same meter hid the export.
 
 **Cost.** This refusal comes after the others, which can take one more run.
 

@@ -160,6 +160,8 @@ def test_a_resumed_run_counts_the_ratings_that_were_edited(state_directory, tmp_
     assert count_ignored_ratings() == 1
     assert run_command("device", "rate", "--from", path, "--state", state_directory).exit_code == 0
     assert count_ignored_ratings() == 0
+    path.write_text(path.read_text().replace(",800\n", ",unknown yet\n"))
+    assert count_ignored_ratings() == 0
 
 
 def test_damaged_file_is_reported_until_it_is_repaired(tmp_path):

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.learning.support import create_buffer, create_workload
+from tests.learning.support import START_SECONDS, create_buffer, create_workload
 from tests.learning.test_transients import STEPS, compute_probabilities, generate_feeder
 
 
@@ -36,3 +36,19 @@ def test_an_earlier_overload_does_not_hide_a_moderate_one():
     for loads in histories:
         loads[-1] = loads[-990:-974] = 165
     assert min(compute_probabilities(histories, 4, 110)) >= 0.1
+
+
+@pytest.mark.parametrize(
+    ("interval_seconds", "day_count", "loads_kw"),
+    [(3600, 1, [180]), (300, 20, [400]), (300, 20, [180, 180]), (60, 20, [400] * 5)],
+)
+def test_the_first_readings_of_an_overload_count_at_any_interval(
+    interval_seconds, day_count, loads_kw
+):
+    seconds = np.arange(0, day_count * 86_400, interval_seconds)
+    loads = 60 + 25 * np.sin(seconds * 2 * np.pi / 86_400)
+    loads = np.append(loads * np.random.default_rng(0).normal(1, 0.01, len(loads)), loads_kw)
+    buffer = create_buffer([[]])
+    buffer.add_readings(0, START_SECONDS + interval_seconds * np.arange(len(loads)), loads)
+    peak = create_workload(buffer).compute_forecast(0, None).peak
+    assert peak.compute_overload_probability(130) >= 0.5

@@ -7,6 +7,8 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from meshfl.errors import InputError
+from meshfl.readings.importing.importer import import_fleet
+from meshfl.readings.importing.options import ImportOptions
 from tests.readings.exports import UTC, ZURICH, build_rows, import_csv, run_import
 from tests.readings.test_import_evidence import (
     START,
@@ -136,6 +138,14 @@ def test_solar_export_is_noticed_in_the_converted_loads(tmp_path, text, flags):
     with pytest.raises(InputError, match=r"Rückfluss.*solar export.*--direction export"):
         import_loads(tmp_path, f"Rückfluss\n{text}", flags)
     assert min(import_loads(tmp_path, f"Rückfluss\n{text}", f"{flags} --direction export")) == -9
+
+
+def test_another_file_of_the_same_meter_does_not_hide_solar_export(tmp_path):
+    load_path, export_path = tmp_path / "load.csv", tmp_path / "export.csv"
+    load_path.write_text(build_days("kW,Meter", [3] * 48, ",m1").replace("-02-", "-01-"))
+    export_path.write_text("Rückfluss\n" + build_days("kW,Meter", 2 * SOLAR_DAY_KW, ",m1"), "utf-8")
+    with pytest.raises(InputError, match=r"export\.csv.*Rückfluss.*solar export"):
+        import_fleet([load_path, export_path], tmp_path / "fleet", ImportOptions(time_zone="UTC"))
 
 
 @pytest.mark.parametrize("offset", ["Z", "+01:00", "+09:00"])

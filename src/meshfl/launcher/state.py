@@ -91,7 +91,12 @@ class StatePlan:
 
     def count_ignored_ratings(self) -> int:
         """Return the number of ratings in devices.csv that the existing nodes do not have."""
-        if self.is_new or not (requested_kw := self.fleet.load_ratings()):
+        try:
+            requested_kw = {} if self.is_new else self.fleet.load_ratings()
+        except InputError:
+            # The nodes do not read this file, and `meshfl device rate` names the invalid cell.
+            return 0
+        if not requested_kw:
             return 0
         actual_kw: dict[str, float] = {}
         for entry in read_node_list(self.state_directory):

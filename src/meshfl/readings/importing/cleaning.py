@@ -2,6 +2,7 @@
 
 from collections import defaultdict, deque
 from functools import cache, cached_property
+from zoneinfo import ZoneInfo
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,7 @@ from meshfl.readings.importing.channels import (
     group_channels,
     net_channels,
 )
+from meshfl.readings.importing.idle_hours import check_solar_sources
 from meshfl.readings.importing.interval_lengths import (
     IntervalSummary,
     MeterIntervals,
@@ -57,7 +59,7 @@ class Cleaner:
         self._units_by_source: dict[str, set[Unit]] = defaultdict(set)
         self._lacks_unit = False
 
-    def build_meters(self) -> dict[str, Meter]:
+    def build_meters(self, fleet_zone: ZoneInfo) -> dict[str, Meter]:
         """Return the meters in the order of their identifiers."""
         for key in self._readings.list_keys():
             if isinstance(key.unit, Unit):
@@ -72,6 +74,8 @@ class Cleaner:
             intervals = MeterIntervals(group)
             self._summaries.append(intervals.summarize_intervals())
             converted |= {key: self._convert_series(key, group[key], intervals) for key in group}
+        are_totals = bool(self._options.has_register_totals)
+        check_solar_sources(converted, self._readings.solar_errors, fleet_zone, are_totals)
         # The order of the files decides among duplicates.
         parts: dict[str, dict[SeriesKey, Meter]] = defaultdict(dict)
         for key in filter(converted.__contains__, self._readings.list_keys()):

@@ -1,15 +1,17 @@
-"""Finds the meters whose loads may be solar export, whatever the words of their titles.
+"""Finds the tables whose loads may be solar export, whatever the words of their titles.
 
 For example, the title "Rückfluss" may name a direction or a site. Only loads that are 0 in every
 night make that worth a flag. The result only refuses a table, and never changes a load.
 """
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from zoneinfo import ZoneInfo
 
 import numpy as np
 
-from meshfl.readings.importing.records import Meter
+from meshfl.errors import InputError
+from meshfl.readings.importing.records import Meter, SeriesKey
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.time_zones import get_offset_seconds
 
@@ -22,7 +24,25 @@ _NIGHT_HOURS, _NOON_HOUR = [23, 0, 1, 2], 12
 _MAX_IDLE_SHARE = 0.01
 
 
-def has_idle_nights(meters: Iterable[Meter], zone: ZoneInfo) -> bool:
+def check_solar_sources(
+    series: Mapping[SeriesKey, Meter], errors: Mapping[str, str], zone: ZoneInfo, are_totals: bool
+) -> None:
+    """Raise the error of a source in `errors` whose converted `series` resemble solar export."""
+    by_source = defaultdict(list)
+    for key, meter in series.items():
+        by_source[key.source].append(meter)
+    for source, error in errors.items():
+        meters = by_source[source]
+        if _has_idle_nights(map(_compute_increases, meters) if are_totals else meters, zone):
+            raise InputError(error)
+
+
+def _compute_increases(totals: Meter) -> Meter:
+    timestamps, indexes = np.unique(totals.timestamps, return_index=True)
+    return Meter(timestamps[:-1], np.diff(totals.loads[indexes]))
+
+
+def _has_idle_nights(meters: Iterable[Meter], zone: ZoneInfo) -> bool:
     """Return whether the loads are positive at noon, and 0 or absent at night in `zone`."""
     # [positive or negative, hour of the day]
     sums, has_whole_day = np.zeros((2, _HOUR_COUNT)), False

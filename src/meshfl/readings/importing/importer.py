@@ -16,7 +16,6 @@ from meshfl.readings.fleet import FLEET_FILE_NAMES, create_fleet_directory
 from meshfl.readings.importing.cleaning import Cleaner
 from meshfl.readings.importing.containers import unpack_exports
 from meshfl.readings.importing.headers import has_header
-from meshfl.readings.importing.idle_hours import has_idle_nights
 from meshfl.readings.importing.nem12 import Nem12Reader, find_nem12_delimiter
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.quality import ImportSummary, check_daily_steps, summarize_import
@@ -66,7 +65,8 @@ def import_fleet(
                 f"--subtract-column: no column {options.subtract_columns[0]!r} in any file"
             )
         report_progress("Converting times and units")
-        meters = cleaner.build_meters()
+        time_zone = options.time_zone or _choose_zone(readings, options.clock_zone)
+        meters = cleaner.build_meters(load_zone(time_zone))
         if not any(len(meter.loads) for meter in meters.values()):
             problem = f"no readings in {', '.join(map(str, files[:3]))}"
             raise InputError("; ".join([problem, *readings.findings]))
@@ -76,11 +76,6 @@ def import_fleet(
                 "rows, or pass --ignore-column for its column."
             )
         report_progress("Writing the fleet")
-        time_zone = options.time_zone or _choose_zone(readings, options.clock_zone)
-        for error, device_ids in readings.solar_errors:
-            table_meters = (meters[device_id] for device_id in device_ids & meters.keys())
-            if has_idle_nights(table_meters, load_zone(time_zone)):
-                raise InputError(error)
         _write_mesh(directory, list(meters), options, readings)
         summary = summarize_import(meters, readings, time_zone)
         check_daily_steps(summary, options.clock_zone)

@@ -111,8 +111,8 @@ class RawReadings:
         self.findings: list[str] = []
         self.notes: list[str] = []
         self.has_subtracted_column = False
-        # Errors that apply if the loads of these meters resemble solar export.
-        self.solar_errors: list[tuple[str, set[str]]] = []
+        # By SeriesKey.source, the error that applies if its loads resemble solar export.
+        self.solar_errors: dict[str, str] = {}
         # Evidence of the time zone.
         self.declared_zones: set[str] = set()
         self.offset_samples: list[datetime] = []

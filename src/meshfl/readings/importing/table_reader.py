@@ -100,8 +100,7 @@ class TableReader:
         checker = RemarkChecker(layout, keys, zone, self._options, self._refusals)
         checker.check_remarks(list(self._remarks))
         if self._unknown_title and (error := checker.describe_solar_title(self._unknown_title)):
-            device_ids = {key.device_id for row in self._keys.values() for key in row}
-            self._readings.solar_errors.append((error, device_ids))
+            self._readings.solar_errors |= {key.source: error for key in keys}
         for column in self._code_columns.values():
             column.check_cells(self._refusals)
         self._refusals.raise_problems()
