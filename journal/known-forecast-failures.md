@@ -10,6 +10,7 @@
 | A household's step | 17 | [A gain step](household-steps.md#a-fourth-attempt-evidence-against-the-devices-own-past) |
 | An idle day | 9 | [Below](#idle-days) |
 | A season after a gap | 4 | [The gap's length](bugs/season-after-a-gap.md) |
+| An added constant load | 3 | [An offset step](bugs/added-constant-load.md#an-offset-step) |
 | A lone fault | 3 | [The filter](bugs/lone-newest-fault-followed.md) |
 | A change of the noise | 2 | [A floor of the interval](bugs/interval-narrower-than-the-noise.md) |
 | Rare bursts | 1 | [A floor of the mean](bugs/rare-bursts-lack-their-energy.md) |
@@ -30,6 +31,15 @@ The method and the episodes are those of [the mixture](deviations-that-end.md#re
 | A permanent step after 30 hours | 0.1288 | 0.1269 | 0.132 |
 | After 100 hours | 0.1355 | 0.1328 | |
 | False alarms and misses, unchanged meters | 479, 763 | 483, 762 | |
+
+With another seed, the same pinball losses go from 0.1775, 0.1046, 0.1307 and 0.1389 to 0.1775, 0.1046, 0.1284 and 0.1359.
+
+A forecast takes more CPU time. These are the medians of three alternating runs of `benchmarks/forecasting/serving_cost.py` on an idle AMD EPYC, in ms, measured before the offset step was added.
+
+| Leads | Batched, before | After | Alone, before | After |
+|---|---|---|---|---|
+| 4 | 1.14 | 1.34 | 9.2 | 9.7 |
+| 96 | 5.5 | 5.8 | 14.1 | 15.5 |
 
 ## Idle days
 
@@ -59,3 +69,13 @@ Most of that is after a single working day. The rule stays, since the opposite e
 
 Copying a young sensor's first day to earlier days, so that the network sees an established load, failed. With 1 to 1.2 days of readings, one copy lowered the coverage from 75% to 30% on the households,
 and from 76% to 36% on the buildings. With 2 to 3 days, the pinball loss rose by 2% to 5%.
+
+Applying the mixture from two days of readings instead of five moved the real fleets' pinball loss by -0.3% to +0.7%, and fixed no test. It raised the worst day of
+`test_both_days_of_a_two_day_horizon_are_right_from_two_days_of_readings` from 74% to 82% of the load, where 90% is required. That origin ends in a dip of the noise, which the network
+takes for a step; with 20 days of readings, it still forecasts 86%.
+
+## A test that demanded the impossible
+
+`test_faults_in_half_of_the_first_days_do_not_recur` multiplies a load by 100 from 02:24 to 16:24 on a sensor's first two days, and required the unchanged load from the third midnight on. A daily load
+of those hours gives the same readings until 02:24 of the third day, and needs 100 times that forecast. `test_a_timer_is_forecast_after_two_days` demands that a load of two days recurs.
+The test now starts at the first origin after that time. It still fails, on the fourth day and on the second Monday and Tuesday. Removing such a run would also remove a pump of two days a week.

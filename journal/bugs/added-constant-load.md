@@ -1,4 +1,4 @@
-# An added constant load is forecast as a factor (open)
+# An added constant load is forecast as a factor
 
 **Found by.** An independent test of forecasts, with `added_constant_load_forecast_as_multiple`.
 
@@ -31,3 +31,14 @@ A check at the time of a fit cannot see an episode that ends during the fit's tw
 the failing schedule tests. Keeping two fits per device and selecting one for each forecast was not tried.
 
 **Since then,** the [analog network](../serving-without-rules.md) has replaced this rule. Most of these cases pass, and the README lists the rest.
+
+## An offset step
+
+The rest were single leads at the hours when the site's own load switches, at which the network averaged days with and without the added load. `learning/offset_steps.py` compares the last week with the three before it.
+If one run of 12 hours or more with a constant offset explains it, the network forecasts from the readings without that offset. An offset that lasts is added again, with the prior of its duration.
+The decision is made anew for each forecast, so it cannot outlast an episode.
+
+On 150 generated offices each, with origins at a switch, the forecasts that were over 20% off fell from 8 to 5 for a lasting offset, and from 7 to 0 for an ended one. The real fleets' scores do not change.
+An error limit that was relative to the offset alone also accepted a large noisy load and a cold spell, and raised the pinball loss after 100 hours from 0.1328 to 0.1344. It is now relative to the site's range too.
+
+**Test.** `test_a_small_added_load_stays_on_its_first_evening`, `test_the_schedule_continues_on_top_of_an_added_load` and `test_an_office_keeps_its_schedule_after_a_weekend_transfer`.

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from meshfl.learning.gain_steps import remove_gain_steps
+from meshfl.learning.gain_steps import find_gain_step
 from tests.learning.test_forecast_faults import forecast_histories
 from tests.learning.test_household_steps import generate_households
 
@@ -34,4 +34,4 @@ def test_a_young_added_load_is_no_factor(hours):
     loads = generate_households()
     loads[:, -4 * hours :] += 1
     loads *= np.random.default_rng(1).normal(1, 0.03, loads.shape)
-    assert remove_gain_steps(np.float32(loads), np.full(len(loads), 21 * 96 - 1), 96)[1] == {}
+    assert not any(find_gain_step(readings, 96) for readings in np.float32(loads))

@@ -69,7 +69,9 @@ def test_four_runs_of_a_placeholder_do_not_recur():
 
 
 def test_faults_in_half_of_the_first_days_do_not_recur():
-    assert measure_errors_after([(0.1, 14, 100, 0), (1.1, 14, 100, 0)], 900) < 0.5
+    # Until the fault is absent at 02:30 of the third day, these are the readings of a daily load.
+    faults = [(0.1, 14, 100, 0), (1.1, 14, 100, 0)]
+    assert measure_errors_after(faults, 900, first_day=2 + 1 / 6) < 0.5
 
 
 def test_a_timer_is_forecast_after_two_days():

@@ -1,8 +1,7 @@
 """A step that multiplies an irregular load, which the network takes for appliances that run.
 
 For example, a household of 0.1 to 3 kW has its base load and its refrigerator's cycle at three
-times their size for two hours. The network then forecasts from those readings divided by three, and
-its result is multiplied again, by the probability that the step lasts.
+times their size for two hours.
 
 The evidence is a log-likelihood ratio under the distribution of the device's earlier readings.
 Those are correlated, so it must also far exceed the same ratio at any earlier time.
@@ -13,9 +12,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.analog.durations import compute_survival
-from meshfl.learning.analog.mixture import compute_mixture_quantiles
-from meshfl.learning.analog.network import LOWER, MEAN, MEDIAN
 from meshfl.learning.arrays import Floats
 
 # A step covers at most this many days and a third of the history. The network follows older ones.
@@ -46,21 +42,7 @@ class GainStep(NamedTuple):
     age: int
 
 
-def remove_gain_steps(
-    values: Floats, origins: NDArray[np.intp], day_steps: int
-) -> tuple[Floats, dict[int, GainStep]]:
-    """Return `values`, [row, step] in kW, without their steps, and the steps by row."""
-    result = values
-    steps: dict[int, GainStep] = {}
-    for row, stop in enumerate((origins + 1).tolist()):
-        if step := _find_gain_step(values[row, :stop], day_steps):
-            result = result if steps else values.copy()
-            result[row, stop - step.age : stop] /= step.gain
-            steps[row] = step
-    return result, steps
-
-
-def _find_gain_step(readings: Floats, day_steps: int) -> GainStep | None:
+def find_gain_step(readings: Floats, day_steps: int) -> GainStep | None:
     """`readings` is [step] in kW, up to the origin."""
     readings = readings[np.argmax(readings == readings) :]
     max_age, is_reading = min(_MAX_AGE_DAYS * day_steps, len(readings) // 3), readings == readings
@@ -117,19 +99,3 @@ def _find_bins(centered_logs: Floats) -> NDArray[np.intp]:
 def _estimate_log_densities(bins: NDArray[np.intp]) -> Floats:
     shares = np.bincount(bins, minlength=_BIN_COUNT) / len(bins)
     return np.asarray(np.log(np.convolve(shares, _KERNEL, "same") + _MIN_DENSITY), np.float32)
-
-
-def apply_gain_step(loads: Floats, step: GainStep, day_steps: int) -> None:
-    """Edit `loads`, [output, lead]: a forecast from the readings without `step`."""
-    step_hours = 24 / day_steps
-    lead_hours = (np.arange(loads.shape[1]) + 0.5) * step_hours
-    survivals = compute_survival(step.age * step_hours, lead_hours, is_outage=False)
-    weights = np.column_stack([survivals, 1 - survivals]).astype(np.float32)
-    gains, scale = np.array([step.gain, 1], np.float32), loads[MEAN].mean() * min(step.gain, 1)
-    if scale > 0:
-        components = loads[MEDIAN:].T[:, None] * gains[:, None] / scale
-        loads[LOWER:] = scale * compute_mixture_quantiles(components, weights).T[1:]
-        # The mixture's median would jump from one outcome to the other.
-        medians = loads[MEDIAN] * step.gain ** weights[:, 0]
-        loads[MEDIAN] = medians.clip(*loads[LOWER:])
-        loads[MEAN] *= np.vecdot(weights, gains)
