@@ -385,14 +385,9 @@ def test_the_child_of_a_stopping_relay_searches_again_after_a_broken_path(monkey
         wait_until(simulation, lambda: leaf.parent != relay, 3)
 
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="docs/reference/known-issues.md"
-)
-
-
 @pytest.mark.parametrize(
     ("is_departure_lost", "repair_seconds"),
-    [(False, 0), (True, FIELD_REPAIR_SECONDS), pytest.param(True, 0, marks=KNOWN_ISSUE)],
+    [(False, 0), (True, FIELD_REPAIR_SECONDS), (True, 0)],
 )
 def test_a_deep_subtree_of_a_stopping_relay_keeps_its_quorum_or_repairs_as_after_a_crash(
     monkeypatch, is_departure_lost, repair_seconds
@@ -421,3 +416,17 @@ def test_a_deep_subtree_of_a_stopping_relay_keeps_its_quorum_or_repairs_as_after
         assert_quorum_for(simulation, 60)
         assert len(list_roots(simulation)) == 1
         wait_until_served(simulation, 4, 900)
+
+
+def test_devices_that_a_relays_death_has_cut_off_report_no_quorum_after_one_repair_time():
+    with create_simulation(list(pairwise(range(12)))) as simulation:
+        run_to_round(simulation, 3)
+        subtrees = {i: get_device(simulation, i).waves.measure_subtree()[0] for i in range(12)}
+        relay = next(index for index, count in subtrees.items() if count == 3)
+        [child] = get_device(simulation, relay).waves.children
+        set_running(simulation, relay, False)
+        wait_until(simulation, lambda: child in list_roots(simulation), 1000)
+        status = simulation.get_statuses()[child]
+        assert status.state == "paused" and status.reason.startswith("electing a proposer")
+        simulation.run_for(FIELD_REPAIR_SECONDS)
+        assert simulation.get_statuses()[child].reason.startswith("no quorum: 2 voters present")

@@ -8,9 +8,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from meshfl.admin.rolling_restart import RollingRestart, wait_until_ready
+from meshfl.admin.rolling_restart import RollingRestart, wait_until_current, wait_until_ready
 from meshfl.client.node import NodeClient
 from meshfl.errors import MeshflError
+from meshfl.protocol.status import ELECTING, NO_QUORUM
 from tests.support.commands import run_command
 from tests.support.waiting import TIMEOUT_SECONDS
 
@@ -94,3 +95,18 @@ def test_a_restored_backup_restarts_a_node_that_was_enrolled_later(create_fleet,
     entries = []
     RollingRestart(fleet.state, (), TIMEOUT_SECONDS).restart_fleet(entries.extend, print)
     assert sorted(entry.name for entry in entries) == [f"node-{node}" for node in range(4)]
+
+
+@pytest.mark.parametrize("reason", [f"{NO_QUORUM}: 2 voters", f"{ELECTING}: 1 voter"])
+def test_a_node_outside_a_tree_with_a_quorum_is_not_current(create_fleet, monkeypatch, reason):
+    fleet, get_summary = create_fleet(3, 1), NodeClient.get_summary
+    fleet.start_all()
+
+    def get_paused_summary(client, **options):
+        summary = get_summary(client, **options)
+        groups = [replace(group, state="paused", reason=reason) for group in summary.groups]
+        return replace(summary, groups=groups)
+
+    monkeypatch.setattr(NodeClient, "get_summary", get_paused_summary)
+    with pytest.raises(MeshflError, match=reason):
+        wait_until_current([fleet.get_client(0)], 3)

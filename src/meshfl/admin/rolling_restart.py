@@ -18,7 +18,7 @@ from meshfl.client.schema import NodeSummary
 from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import NodeEntry
-from meshfl.protocol.status import NO_QUORUM
+from meshfl.protocol.status import ELECTING, NO_QUORUM
 
 POLL_INTERVAL_SECONDS = 0.5
 # Lengthens that interval for large batches, because the requests may cross the radio network.
@@ -162,7 +162,8 @@ def _describe_absence(result: NodeSummary | NodeError, min_epoch: int) -> str | 
     groups = [group for group in result.groups if group.state != "stopped"]
     if groups and result.epoch < min_epoch:
         return f"it is at epoch {result.epoch}, and the fleet at epoch {min_epoch}"
-    return next((g.reason for g in groups if g.reason and NO_QUORUM in g.reason), None)
+    reasons = (group.reason or "" for group in groups)
+    return next((text for text in reasons if NO_QUORUM in text or ELECTING in text), None)
 
 
 def _poll_nodes(

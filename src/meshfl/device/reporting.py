@@ -4,7 +4,7 @@ from meshfl.consensus.forks import ForkState
 from meshfl.device.cluster_pauses import describe_cluster_pause
 from meshfl.device.device import Device
 from meshfl.protocol.records import HOLDER_COUNT
-from meshfl.protocol.status import NO_QUORUM, DeviceStatus, State
+from meshfl.protocol.status import ELECTING, NO_QUORUM, DeviceStatus, State
 
 
 def build_status(
@@ -98,7 +98,8 @@ def _describe_missing_quorum(device: Device, link_problem: str | None) -> str | 
     roster_size = len(device.get_head().roster)
     if not roster_size:
         return f"blank disk: waiting for 1 neighbor to send the newest epoch{suffix}"
-    if shortfall := device.tree.shortfall:
+    # A new fragment announces its shortfall with its first search, before that has any result.
+    if (shortfall := device.tree.shortfall) and not device.tree.is_repairing():
         needs_supermajority = shortfall[1] == 3 * roster_size // 4 + 1 > roster_size // 2 + 1
         cause = " after unplanned restarts" if needs_supermajority else ""
         counts = f"{NO_QUORUM}: {shortfall[0]} voters present, {shortfall[1]} required"
@@ -112,5 +113,5 @@ def _describe_missing_quorum(device: Device, link_problem: str | None) -> str | 
     if device.tree.term == 0 or (device.get_head().partition and device.tree.is_wave_overdue()):
         share = 1 / 2 if device.replica.durable.cluster_id else 3 / 4
         required_count = int(share * roster_size) + 1
-        return f"electing a proposer: 1 voter present, {required_count} required{suffix}"
+        return f"{ELECTING}: 1 voter present, {required_count} required{suffix}"
     return None

@@ -9,6 +9,8 @@ from meshfl.protocol.records import Version
 State = Literal["bootstrapping", "recovering", "insufficient_history", "training", "paused"]
 # Starts the reason of a device whose side of the mesh cannot decide an epoch.
 NO_QUORUM = "no quorum"
+# Starts it while the device does not know yet whether its side can.
+ELECTING = "electing a proposer"
 # In the other states a device may have missed versions.
 CURRENT_STATES = ("training", "insufficient_history")
 
