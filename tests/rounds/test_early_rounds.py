@@ -1,17 +1,26 @@
 """A node that can take part again does not wait for the next regular round."""
 
-import pytest
+from dataclasses import replace
 
+import pytest
+from msgspec import structs
+from pyroaring import BitMap
+
+from meshfl.consensus.majority import count_required_members, lacks_majority
+from meshfl.device.missing_members import MissingMembers
 from meshfl.device.validation import ValidationDriver
 from meshfl.faults.actions import NodeConditions, SetConditions, SetCuts
 from meshfl.protocol.history import WaveEnd
 from meshfl.simulator.light_fleet import LightFleet
+from tests.mesh.support import list_roots
 from tests.rounds.support import restart_node, run_to_round, run_until_ready
 from tests.support.simulated_fleet import (
     check_promises,
     collect_entries,
     cut_off_nodes,
     find_smallest_cluster,
+    get_cluster_entry,
+    get_newest_epoch,
     set_running,
     start_simulation,
 )
@@ -181,3 +190,40 @@ def test_a_busy_radio_repeats_an_incomplete_round_once_until_the_tree_grows(monk
         set_running(simulation, stopped, True)
         assert collect_entries(simulation, 300)
     check_promises(simulation)
+
+
+@pytest.mark.parametrize(("profile", "timeout_seconds"), [("lan", 130), ("wisun-150", 520)])
+def test_a_cluster_that_one_device_restores_does_not_wait_for_the_regular_round(
+    profile, timeout_seconds
+):
+    """On radio, a quarter of the interval precedes the device's confirmation, and its training."""
+    with start_simulation(LightFleet(100, 4, 3, round_interval_seconds=900), profile) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        cluster_id, members = find_smallest_cluster(simulation)
+        others = sorted(set(members) - set(list_roots(simulation)))
+        stopped = others[: len(members) - count_required_members(len(members)) + 1]
+        set_running(simulation, stopped, False)
+        assert simulation.run_until(
+            lambda: lacks_majority(get_cluster_entry(simulation, cluster_id)), 1000
+        )
+        version = get_cluster_entry(simulation, cluster_id).head.version
+        simulation.run_for(30)
+        set_running(simulation, stopped[:1], True)
+        simulation.run_for(timeout_seconds)
+        assert get_cluster_entry(simulation, cluster_id).head.version > version
+    check_promises(simulation)
+
+
+def test_a_member_that_answers_only_censuses_causes_two_rounds():
+    with start_simulation(LightFleet(20, 4, 1)) as simulation:
+        run_to_round(simulation, 3)
+        epoch = get_newest_epoch(simulation)
+    entry = structs.replace(epoch.record.clusters[0], answered_count=10)
+    epoch = replace(epoch, record=structs.replace(epoch.record, clusters=(entry,)))
+    missing_members, results = MissingMembers(), []
+    for _ in range(4):
+        assert missing_members.add_epoch(epoch, BitMap(range(10))) == [1]
+        assert not missing_members.take_restoration(BitMap(range(10)))
+        results.append(missing_members.take_restoration(BitMap(range(11))))
+    assert results == [True, True, False, False]
