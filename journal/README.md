@@ -107,6 +107,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [Slow starts and failovers on poor links](poor-link-tails.md)
 - [Where the time goes on the simulated radio](radio-time-breakdown.md)
 - [One radio log of 400,000 devices, through a root's death and a cut](one-radio-log.md)
+- [Bugs on radio that are still open, and two that did not reproduce](radio-open-bugs.md)
 - [A transport for one-device nodes on radio](field-transport.md)
 - [Stalls that no failure detector saw](silent-stalls.md)
 - [Weather travels by zone, on the tree](weather-relay.md)
