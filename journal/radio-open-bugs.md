@@ -11,7 +11,7 @@ The [first comparison of the modes](regions.md#regions-against-the-cluster-tree-
 |---|---|
 | That command at 553be97d, in both modes | 0 |
 | At 7f4e6311, the commit that recorded the lag, with `cluster-aggregators` (`cluster-parents` had passed there before) | 0 |
-KB17ROW
+| Seed 2 with 6 intervals, in both modes, with the fixes that followed 553be97d | 1 |
 | 600 devices in 5 groups with a training sample of 16, 20% restarts an hour, 2 hours, 5 seeds of each mode | 1, as on the shared tree |
 
 The last row counts a version 60 s after its save, and includes the restarted devices from their start. The cause remains unknown.
@@ -42,7 +42,7 @@ That was not kept. In the remaining misses, one collect wave takes 15 to 26 s, a
 
 | Attempt | Mean kB per interval | Largest interval, kB |
 |---|---|---|
-| None, 9 seeds | 19.1 | 31 to 52 |
+| None, 16 seeds | 18.7 | 30 to 54 |
 | No search after an early round, which would break P4, 9 seeds | 17.5 | 23 to 55 |
 | No early round and no repeat at all, 3 seeds | 14.9 | 19, 23 and 35 |
 
@@ -60,3 +60,10 @@ A fix needs a proof that the head is current without a round, as a read index gi
 
 If the former parent is alive, the subtree's beacon tells it at once. If it is dead, its own parent has only a count, and cannot tell these devices from others that have joined elsewhere. An exact count needs sets in every beacon and reply,
 or probes during the pause. Neither was built, since `reply_count` is exact, and no quorum uses `tree_size`.
+
+## The targets, with these fixes
+
+`benchmarks/radio/root_failover.py`, with [the manual's commands](../docs/reference/benchmarks.md#simulated-radio):
+
+- With 10,000 devices at 50 kbit/s, the longest round took 97 s on `regional`, 106 s on `streets`, 134 s on `bridges` and 195 s on `feeders`, with one seed.
+- After the root's death in 8,000 devices, 9 of 10 cases met the bound, with 2 seeds of each profile. `wisun-150-flapping` missed it with seed 1: 335 s against 227 s.
