@@ -87,6 +87,24 @@ def test_each_pending_change_has_its_own_trial(values):
         assert list_served_clusters(simulation) == cluster_ids
 
 
+@pytest.mark.parametrize("model_index", [0, 1])
+def test_a_failing_model_refuses_no_horizon_that_is_pending_with_it(model_index):
+    def fail_custom_model(settings):
+        if settings.model == "custom:Model":
+            raise_import_error(settings)
+
+    directives = [SetSettings((("horizon", 8),))]
+    directives.insert(model_index, NEW_MODEL)
+    with start_simulation(LightFleet(20, 5, 1)) as simulation:
+        run_to_round(simulation, 3)
+        set_trial(simulation, range(5), fail_custom_model)
+        for directive in directives:
+            simulation.issue_directive(0, directive)
+        simulation.run_for(5)
+        policy = get_newest_epoch(simulation).record.policy
+    assert (policy.change_count, policy.settings) == (2, (("horizon", 8),))
+
+
 @pytest.mark.parametrize(("group_count", "is_refused"), [(1, False), (2, True)])
 def test_a_minority_of_the_fleet_refuses_only_if_a_cluster_needs_it(
     monkeypatch, group_count, is_refused

@@ -11,7 +11,7 @@ from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
 from meshfl.inspection.wire.messages import MAX_ABSENCE_AGE_SECONDS
 from meshfl.membership.generation_plan import plan_generation
 from meshfl.protocol.history import Decide, Halt, Propose, Save, Serve, Vote
-from meshfl.protocol.policy import Rollback, SetFrozen, StartGeneration
+from meshfl.protocol.policy import Rollback, SetFrozen, SetSettings, StartGeneration
 from meshfl.protocol.records import get_cluster_number
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.store import MemoryStore
@@ -321,6 +321,26 @@ def test_a_freeze_and_a_pending_rollback_apply_to_the_renamed_clusters():
     assert withdrawal.target_version == target.version and withdrawal.last_version > EPOCH_STRIDE
     assert {s.model_hash for s in saves if s.cluster_id.endswith("1")} == {frozen_hash}
     assert next(s.model_hash for s in saves if s.cluster_id.endswith("2")) == target.model_hash
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize(
+    ("second_value", "is_committed"), [(("holidays", "FR"), True), (("horizon", 8), False)]
+)
+def test_a_rollback_that_waits_behind_two_trials_follows_its_cluster(second_value, is_committed):
+    with start_fleet() as simulation:
+        saves = (e.event for e in simulation.entries if isinstance(e.event, Save))
+        target = next(save for save in saves if save.cluster_id == "c2")
+        run_storm(simulation)
+        for value in (("holidays", "DE"), second_value):
+            simulation.issue_directive(0, SetSettings((value,)))
+        simulation.issue_directive(0, Rollback("c2", target.version))
+        declare_nodes(simulation)
+        saves = [entry.event for entry in run_rounds(simulation, 15, Save)]
+        withdrawals = get_newest_epoch(simulation).record.policy.withdrawals
+    assert [item.target_version for item in withdrawals] == [target.version] * is_committed
+    new_hashes = {save.model_hash for save in saves if save.version > EPOCH_STRIDE}
+    assert (target.model_hash in new_hashes) == is_committed
     check_promises(simulation)
 
 
