@@ -177,6 +177,28 @@ def test_regions_agree_after_the_naming_cluster_has_shrunk(member_count):
     assert len(set().union(*line.list_groups())) == 1
 
 
+@pytest.mark.parametrize("prefix", ["r0-m4-", "r0-g6417d5ff-"])
+@pytest.mark.parametrize("member_count", [30, 17, pytest.param(9, marks=KNOWN_ISSUE)])
+def test_no_group_keeps_the_former_identifier_of_a_renamed_cluster(prefix, member_count):
+    line = build_sized_line([30, 20, 21, 22], [2] * 4)
+    line.run_epochs(REFRESH_INTERVAL + 3)
+    line.partitions[0] = build_partition(prefix, 0)
+    line.clusters[0] = (ClusterEntry(Version(f"{prefix}1"), member_count),)
+    line.heads[0] = build_epoch(
+        line.heads[0].number + 1,
+        (),
+        line.partitions[0],
+        line.clusters[0],
+        line.heads[0],
+        catalog=line.heads[0].record.catalog,
+        level=2,
+    )
+    line.run_epochs(6 * REFRESH_INTERVAL)
+    for _ in range(REFRESH_INTERVAL):
+        line.run_epochs(1)
+        assert line.list_groups() in ([{f"{prefix}1"}] * 4, [{"r3-c1"}] * 4)
+
+
 def test_regions_at_different_levels_settle_and_agree_once_all_have_level_2():
     line = build_sized_line([20, 21, 22, 23], [2, 1, 2, 2])
     line.run_epochs(3 * REFRESH_INTERVAL)

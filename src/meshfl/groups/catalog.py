@@ -8,7 +8,7 @@ only that entry travels on. A catalog thus grows with the kinds of load, and not
 Only its own region renews an entry. Every other copy ages, so that of an ended cluster expires.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Hashable, Iterable
 from functools import lru_cache
 
 import numpy as np
@@ -19,7 +19,7 @@ from meshfl.clustering import parameters
 from meshfl.clustering.centroids import compute_centroids, measure_centroid_distances
 from meshfl.clustering.partition import decode_partition
 from meshfl.groups.wire.messages import MAX_GROUP_COUNT, Catalog, CatalogEntry
-from meshfl.protocol.records import Epoch
+from meshfl.protocol.records import Epoch, get_cluster_number
 
 # An entry ages by about 2 per region that it crosses, so it reaches 128 regions in a row. That of
 # an ended cluster lasts for up to 6 weeks.
@@ -81,15 +81,12 @@ def merge_entries(entries: Iterable[CatalogEntry]) -> Catalog:
 
     Within a size class, an entry keeps its highest count. If it lost its group by a lower one, it
     would travel no further, and its older copies would keep that group in the other regions.
+    For the same reason, a renamed cluster replaces its former entry only within a size class.
     """
-    newest: dict[str, CatalogEntry] = {}
-    for entry in sorted(entries, key=lambda entry: (entry.age, entry.size_class, entry.centroid)):
-        if entry.age <= MAX_AGE:
-            kept_entry = newest.setdefault(entry.group_id, entry)
-            is_same_class = entry.size_class == kept_entry.size_class
-            if is_same_class and entry.rounded_count > kept_entry.rounded_count:
-                newest[entry.group_id] = replace(kept_entry, rounded_count=entry.rounded_count)
-    ordered = sorted(newest.values(), key=lambda e: (-e.size_class, -e.rounded_count, e.group_id))
+    unexpired = (entry for entry in entries if entry.age <= MAX_AGE)
+    newest = _select_newest(unexpired, lambda entry: entry.group_id)
+    newest = _select_newest(newest, lambda e: (_get_stable_id(e.group_id), e.size_class))
+    ordered = sorted(newest, key=lambda e: (-e.size_class, -e.rounded_count, e.group_id))
     centroids = b"".join(entry.centroid for entry in ordered)
     is_near = measure_centroid_distances(centroids, centroids) < parameters.GROUP_DISTANCE
     kept: list[int] = []
@@ -97,6 +94,23 @@ def merge_entries(entries: Iterable[CatalogEntry]) -> Catalog:
         if not is_near[index, kept].any():
             kept.append(index)
     return tuple(ordered[index] for index in kept[:MAX_GROUP_COUNT])
+
+
+def _select_newest(
+    entries: Iterable[CatalogEntry], get_key: Callable[[CatalogEntry], Hashable]
+) -> Iterable[CatalogEntry]:
+    newest: dict[Hashable, CatalogEntry] = {}
+    for entry in sorted(entries, key=lambda e: (e.age, e.size_class, e.centroid, e.group_id)):
+        kept_entry = newest.setdefault(key := get_key(entry), entry)
+        is_same_class = entry.size_class == kept_entry.size_class
+        if is_same_class and entry.rounded_count > kept_entry.rounded_count:
+            newest[key] = replace(kept_entry, rounded_count=entry.rounded_count)
+    return newest.values()
+
+
+def _get_stable_id(cluster_id: str) -> tuple[str, str]:
+    """Return what no rename changes: the region's key and the cluster's number."""
+    return cluster_id.partition("-")[0], get_cluster_number(cluster_id)
 
 
 @lru_cache(maxsize=16)
