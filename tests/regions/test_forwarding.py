@@ -3,7 +3,7 @@
 import pytest
 
 from meshfl.admin.discovery import connect_fleet
-from meshfl.client.node import FORWARDED_PATHS, NodeClient, NodeError
+from meshfl.client.node import FORWARDED_PATHS, MAX_QUERY_COUNT, NodeClient, NodeError
 from meshfl.client.openapi import OPERATIONS, build_content
 from meshfl.client.routes import RouteFinder, wait_for_lookup
 from meshfl.errors import MeshflError
@@ -46,12 +46,25 @@ def test_only_the_routes_without_readings_cross_a_border(create_towns):
         (lambda: remote.send_request("GET", "/v1/fleet/../forecasts"), 404),
         (lambda: remote.send_request("POST", "/v1/changes", b"{"), 400),
         (lambda: remote.send_request("POST", "/v1/changes", bytes(MAX_FORWARDED_BYTES + 1)), 400),
-        (gateway.enter_region("unknown, ünnamed").get_fleet, 504),
+        (gateway.enter_region("unknown, ünnamed").get_fleet, 400),
+        (gateway.enter_region("a").get_fleet, 504),
     ):
         with pytest.raises(NodeError) as error:
             request()
         assert error.value.status == status
     fleet.check_histories()
+
+
+def test_requests_for_unknown_regions_take_no_query_slot(create_towns):
+    fleet = create_towns([3, 3], 2, [((0, 0), (1, 0))])
+    fleet.start_all()
+    gateway = fleet.get_client(0)
+    wait_until(gateway.enter_region("b").get_fleet)
+    for number in range(MAX_QUERY_COUNT + 1):
+        for query in (f"via=x{number}", f"via=b&via=x{number}", "via="):
+            # A client without a route returns at the first 202, and leaves its query running.
+            with pytest.raises(NodeError, match=r"no such region \(HTTP 400"):
+                gateway.send_request("GET", f"/v1/fleet?{query}")
 
 
 def test_a_client_of_one_gateway_covers_the_selected_regions(create_towns):

@@ -8,6 +8,7 @@ and the first node that it reaches in `coast` answers it. No region on the way s
 import asyncio
 import socket
 import string
+from collections.abc import Sequence
 from http import HTTPStatus
 from urllib.parse import quote
 
@@ -37,13 +38,16 @@ from meshfl.protocol.wire import NO_DEVICE
 
 
 async def forward_request(
-    request: web.Request, queries: MeshQueries, body_reader: BodyReader
+    request: web.Request, queries: MeshQueries, body_reader: BodyReader, region_names: Sequence[str]
 ) -> web.Response:
     """Return the other region's response, or 202 until it has arrived.
 
     A device that the proposer reports as absent gives 502, and any other failure 504.
     """
     route = request.query.getall(ROUTE_PARAMETER)
+    for name in route:
+        if not name or name not in region_names:
+            raise InputError(f"{ROUTE_PARAMETER} is {name!r}, but the fleet has no such region")
     target = request.rel_url.with_query(
         [p for p in request.query.items() if p[0] != ROUTE_PARAMETER]
     )
