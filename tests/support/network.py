@@ -19,5 +19,5 @@ def advance_wall_clock(monkeypatch, day_count):
 
 
 def renew_certificate(fleet, node, validity_days):
-    with open_operator_state(fleet.state) as state:
+    with open_operator_state(fleet.state, fleet.get_entry(node).region) as state:
         renew_certificates(state, [f"node-{node}"], validity_days)

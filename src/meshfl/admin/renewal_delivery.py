@@ -2,22 +2,24 @@
 
 A certificate stays in the operator's PENDING_DIRECTORY until its node has confirmed it, so a
 delivery can be interrupted and resumed. It needs no lock, and so delays no other command. For
-example, if `node-3` does not answer, two of its neighbors hold its certificate for it.
+example, if `node-3` does not answer, two of its neighbors hold its certificate for it. If its
+whole region is unreachable, its neighbors across a border do.
 """
 
 import ssl
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cached_property, partial
 from http import HTTPStatus
-from itertools import chain
+from itertools import chain, islice
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
+from meshfl.admin.borders import list_border_links
 from meshfl.admin.gateways import Gateway, create_clients
 from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph
 from meshfl.admin.publishing import FleetChange
@@ -27,6 +29,7 @@ from meshfl.client.node import NodeError
 from meshfl.errors import InputError
 from meshfl.node.config import OPERATOR_DIRECTORY, decode_file
 from meshfl.node.credentials import decode_certificate
+from meshfl.protocol.borders import BorderLink
 from meshfl.storage.files import write_files
 
 PENDING_DIRECTORY = "renewals"
@@ -38,6 +41,7 @@ MAX_HOLDER_ATTEMPTS = 5
 # After this many nodes in a row that nobody took a certificate for, the mesh is down.
 MAX_FAILURE_COUNT = 16
 _NO_RESPONSE_STATUSES = None, HTTPStatus.BAD_GATEWAY, HTTPStatus.GATEWAY_TIMEOUT
+_UNTRIED_PROBLEM = "no path to it was tried, because the mesh does not respond"
 
 
 class Outcome(NamedTuple):
@@ -75,7 +79,7 @@ def list_pending_nodes(state: OperatorState, node_names: Sequence[str] = ()) -> 
 
 
 def deliver_pending(
-    regions: Iterable[FleetChange], node_names: Sequence[str], *, is_direct: bool
+    regions: Sequence[FleetChange], node_names: Sequence[str], *, is_direct: bool
 ) -> Iterator[Outcome]:
     """With `is_direct`, first try the API of each node in nodes.json.
 
@@ -84,11 +88,12 @@ def deliver_pending(
     executors: dict[str, ThreadPoolExecutor] = defaultdict(
         partial(ThreadPoolExecutor, CONCURRENT_COUNT)
     )
+    gateways = {region.state.registry.region.name: region.gateways for region in regions}
     try:
         results = []
         for region in regions:
             executor = executors[next((g.client.gateway_url for g in region.gateways), "")]
-            delivery = _RegionDelivery(region.state, region.gateways, is_direct)
+            delivery = _RegionDelivery(region.state, gateways, is_direct)
             records = list_pending_nodes(region.state, node_names)
             results.append(executor.map(delivery.deliver_certificate, records))
         yield from chain.from_iterable(results)
@@ -98,8 +103,12 @@ def deliver_pending(
 
 
 class _RegionDelivery:
-    def __init__(self, state: OperatorState, gateways: Sequence[Gateway], is_direct: bool) -> None:
-        self._state, self._gateways, self._is_direct = state, gateways, is_direct
+    def __init__(
+        self, state: OperatorState, gateways: Mapping[str, Sequence[Gateway]], is_direct: bool
+    ) -> None:
+        """`gateways` has those of each opened region, by name."""
+        self._state, self._region_gateways, self._is_direct = state, gateways, is_direct
+        self._gateways = gateways[state.registry.region.name]
         self._failure_count = 0
         self._absent_nodes: set[str] = set()
 
@@ -107,13 +116,22 @@ class _RegionDelivery:
     def _graph(self) -> MeshGraph:
         return build_mesh_graph(self._state.registry)
 
+    @cached_property
+    def _border_links(self) -> list[BorderLink]:
+        """Those that lead to a region with a gateway."""
+        registry = self._state.registry
+        links = list_border_links(registry, range(len(registry.device_ids)))
+        return [link for link in links if self._region_gateways.get(link.region)]
+
     def deliver_certificate(self, record: NodeRecord) -> Outcome:
         name = record.entry.name
-        if not self._gateways or self._failure_count >= MAX_FAILURE_COUNT:
-            return Outcome(name, "no path to it was tried, because the mesh does not respond")
+        if self._failure_count >= MAX_FAILURE_COUNT:
+            return Outcome(name, _UNTRIED_PROBLEM)
         path = _get_pending_directory(self._state.state_directory) / f"{name}.crt"
         if (certificate := _read_certificate(path)) is None:
             return Outcome(name)
+        if not self._gateways:
+            return Outcome(name, _UNTRIED_PROBLEM, self._leave_across_borders(certificate, record))
         try:
             self._post_certificate(certificate, record)
         except NodeError as error:
@@ -154,6 +172,20 @@ class _RegionDelivery:
                     self._post_certificate(certificate, neighbor)
                     holder_count += 1
                 attempt_count += neighbor.entry.name not in self._absent_nodes
+        return holder_count > 0
+
+    def _leave_across_borders(self, certificate: bytes, record: NodeRecord) -> bool:
+        """The region may be unreachable only because the certificate of `record` has expired."""
+        devices, holder_count = set(self._list_devices(record)), 0
+        links = {link.node: link for link in self._border_links if link.device in devices}
+        for link in islice(links.values(), MAX_HOLDER_ATTEMPTS):
+            if holder_count < HOLDER_COUNT:
+                with suppress(NodeError):
+                    client = self._region_gateways[link.region][0].client
+                    deliver_certificate(client, CertificateDelivery(certificate, link.neighbor))
+                    holder_count += 1
+        if links:
+            self._failure_count = 0 if holder_count else self._failure_count + 1
         return holder_count > 0
 
     def _list_devices(self, record: NodeRecord) -> list[int]:

@@ -35,11 +35,13 @@ def run_renew(
     only writes the files.
     """
     from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS
+    from meshfl.admin.borders import list_adjacent_regions
     from meshfl.admin.fleet_index import FleetIndex
     from meshfl.admin.regional_changes import open_regional_changes
     from meshfl.admin.regional_life_cycle import map_node_regions
     from meshfl.admin.renewal import renew_certificates
     from meshfl.admin.renewal_delivery import deliver_pending, queue_certificates
+    from meshfl.client.regions import RegionLoop
 
     if is_resumed and days:
         raise InputError("--resume issues no certificate, so omit --days")
@@ -53,10 +55,14 @@ def run_renew(
             else:
                 paths += renew_certificates(operator, groups[name], days or DEFAULT_VALIDITY_DAYS)
         queue_certificates(state, paths)
+        selected = list(changes.changes.values())
+        # Their nodes can hold certificates for the border nodes of an unreachable region.
+        adjacent = (list_adjacent_regions(c.state.registry) for c in selected if not c.gateways)
+        RegionLoop(set().union(*adjacent)).map_regions(changes.open_region, is_concurrent=True)
     for path in paths:
         print(path)
     regions = list(changes.changes.values())
-    for change in (change for change in regions if not change.gateways):
+    for change in (change for change in selected if not change.gateways):
         typer.echo(
             f"warning: {format_region_label(change)}no running node was reached; a key that "
             "another copy of the state directory has revoked stays refused with its new "

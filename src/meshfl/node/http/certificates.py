@@ -45,6 +45,7 @@ class CertificateHandlers:
     def _may_be_peer(self, certificate: NodeCertificate) -> bool:
         """The neighbors of an enrolled node learn of it only at its first start."""
         node = self._node
-        if certificate.name in node.changes.get_peers(node.config.name, node.config.peers):
+        peers = node.changes.get_peers(node.config.name, node.config.peers)
+        if certificate.name in peers or certificate.name in node.changes.foreign_nodes:
             return True
         return not any(index in node.host.newest_epoch.roster for index in certificate.devices)
