@@ -1,6 +1,7 @@
 """What a node accepts from each authority during and after a rotation."""
 
 import ssl
+from unittest.mock import Mock
 
 import pytest
 from msgspec import msgpack
@@ -27,8 +28,10 @@ from meshfl.node.changes import (
 from meshfl.node.credentials import Credentials
 from meshfl.node.enrollment_store import Holder
 from meshfl.node.enrollments import build_body, build_enrollment_range, sign_body
+from meshfl.node.storage.change_store import ChangeStore
 from meshfl.node.transport.secure_channel import SecureChannel, build_context
 from meshfl.protocol.settings import DeviceSpec
+from meshfl.storage.store import SqliteStore
 from meshfl.weather.signatures import (
     sign_announcement,
     sign_issue,
@@ -89,6 +92,22 @@ def test_a_node_follows_a_rotation_and_keeps_it_without_its_data(tmp_path):
     assert (tmp_path / "ca.crt").read_text() == ssl.DER_cert_to_PEM_cert(
         NEW.history.certificates[1]
     )
+
+
+def test_a_start_verifies_only_the_provisioned_changes_and_rotations(tmp_path, monkeypatch):
+    credentials, chain = create_credentials(tmp_path, NEW, RETIRED_HISTORY), CHAIN
+    for index in range(10, 30):
+        chain = extend_chain(chain, NEW, DeviceRevocation(0, index))
+    (tmp_path / "changes.msgpack").write_bytes(msgpack.encode(chain))
+    monkeypatch.setattr(credentials, "find_signer", Mock(wraps=credentials.find_signer))
+    with SqliteStore(tmp_path / "state.sqlite") as store:
+        for expected_count in (len(chain), 3):
+            credentials.find_signer.reset_mock()
+            change_store = ChangeStore(store, writer=None)
+            log = change_store.create_log(credentials, "node-0")
+            change_store.load_chain(log, tmp_path / "node.toml")
+            assert (log.change_count, len(log.revoked_devices)) == (len(chain), 21)
+            assert credentials.find_signer.call_count == expected_count
 
 
 @pytest.mark.parametrize("known_count", range(len(CHAIN) + 1))

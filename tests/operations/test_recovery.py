@@ -9,6 +9,7 @@ import pytest
 from msgspec import msgpack
 
 from meshfl.admin.recovery import compute_first_epoch
+from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.api import InputError
 from meshfl.archive.holder_rule import Candidate
 from meshfl.archive.layout import build_candidate_key, read_newest_epoch
@@ -265,3 +266,16 @@ def test_epoch_numbers_exceed_unseen_epochs_and_stay_exact_in_json():
 def test_later_recovery_from_the_same_backup_exceeds_the_earlier_one():
     lost_epoch = compute_first_epoch(7, UNIX_SECONDS) + 100 * 3600
     assert compute_first_epoch(7, UNIX_SECONDS + 3600) > lost_epoch
+
+
+def test_a_damaged_signed_change_is_written_to_no_store(create_fleet):
+    fleet = create_fleet(4, 1)
+    run_command(
+        "device", "revoke", read_registry(fleet.state).device_ids[0], "--state", fleet.state
+    )
+    with open_operator_state(fleet.state) as state:
+        [change] = state.registry.changes
+        state.registry.changes[0] = change[:-1] + bytes([change[-1] ^ 1])
+        state.save_registry()
+    with pytest.raises(InputError, match="signed change 0 in operator/ is damaged"):
+        run_command("recover", "--state", fleet.state)

@@ -19,10 +19,10 @@ from meshfl.archive.holder_rule import find_ancestor
 from meshfl.archive.salvaged_head import read_newest_head
 from meshfl.archive.save_ledger import SaveLedger
 from meshfl.archive.wire.messages import ArchivedVersion
-from meshfl.errors import CorruptStoreError, InputError
+from meshfl.errors import CorruptStoreError, InputError, ProtocolError
 from meshfl.node.branch_revocations import BranchRevocation, list_discarded_revocations
-from meshfl.node.changes import get_term, list_chain_hashes
-from meshfl.node.config import DATA_DIRECTORY
+from meshfl.node.changes import get_term, list_chain_hashes, open_change
+from meshfl.node.config import DATA_DIRECTORY, OPERATOR_DIRECTORY
 from meshfl.node.storage.change_store import (
     build_replacement_batch,
     build_revocation_rows,
@@ -93,6 +93,15 @@ def read_survivors(
     with_defaults: bool = True,
 ) -> Iterator[Survivor]:
     """Lock and read `data_directories`, then the other nodes' default data directories."""
+    # A node trusts the changes in its store, and the conversion writes these there.
+    for sequence, signed_change in enumerate(operator.registry.changes):
+        try:
+            open_change(signed_change, operator.authority.verify_signature)
+        except ProtocolError as error:
+            raise InputError(
+                f"signed change {sequence} in {OPERATOR_DIRECTORY}/ is damaged ({error}); "
+                "restore that directory from a backup"
+            ) from None
     # Each lock holds a file descriptor.
     with suppress(ValueError):
         hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

@@ -85,12 +85,17 @@ class ChangeChain:
         item, signer = open_with_signer(open_item, signed, tracker.find_signer)
         return item, tracker.authorities.newest_number - signer
 
-    def add_change(self, signed_change: bytes, *, is_stored: bool = False) -> Change | None:
+    def add_change(
+        self, signed_change: bytes, *, is_stored: bool = False, is_verified: bool = False
+    ) -> Change | None:
         """Verify a change. Return it if it became the head, which it does at most once.
 
         With `is_stored`, it is from the node's own files, so any authority may have signed it.
+        With `is_verified` too, an earlier run has verified it; only a rotation needs its signer.
         """
-        change, age = self.open_signed(open_change, signed_change)
+        change, age = open_change(signed_change, skip_verification) if is_verified else None, 0
+        if change is None or isinstance(change, AuthorityChange):
+            change, age = self.open_signed(open_change, signed_change)
         if self.tracker and isinstance(change, AuthorityChange) and not age:
             history = self.tracker.authorities.add_retirement(change.retirement)
             self.tracker.update_authorities(history.add_successor(change.successor))

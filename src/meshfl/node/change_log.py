@@ -84,8 +84,11 @@ class ChangeLog(ChangeChain):
         # Nodes of other regions, whose certificates grant the indexes of those.
         self.foreign_nodes: Collection[str] = ()
 
-    def add_change(self, signed_change: bytes, *, is_stored: bool = False) -> Change | None:
-        term, change = self.term, super().add_change(signed_change, is_stored=is_stored)
+    def add_change(
+        self, signed_change: bytes, *, is_stored: bool = False, is_verified: bool = False
+    ) -> Change | None:
+        term = self.term
+        change = super().add_change(signed_change, is_stored=is_stored, is_verified=is_verified)
         if self.term > term:
             self.enrollments.delete_obsolete(self.enrollments.indexes)
             for body in self.enrollments.named_bodies.values():

@@ -94,8 +94,10 @@ class ChangeStore:
 
     def load_chain(self, chain: ChangeLog, config_path: Path) -> None:
         """Fill the empty `chain`, which uses this store. Raise ProtocolError for a bad change."""
-        for signed_change in self.load_changes(config_path):
-            chain.add_change(signed_change, is_stored=True)
+        for sequence, signed_change in enumerate(self.load_changes(config_path)):
+            # A row has a checksum, and was verified before it was written.
+            is_row = self._read_change(sequence) is not None
+            chain.add_change(signed_change, is_stored=True, is_verified=is_row)
         for revocation in read_branch_revocations(self._store):
             chain.add_branch_revocation(revocation)
         for key, row in self._store.scan_prefix(ENROLLMENT_KEY_PREFIX):
