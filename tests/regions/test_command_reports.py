@@ -3,7 +3,7 @@
 import json
 import shutil
 from datetime import UTC, datetime
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 from uuid import UUID
 
 import pytest
@@ -12,6 +12,7 @@ from meshfl.admin import delivery, enrollment, gateways
 from meshfl.admin.regional_changes import RegionalChanges, read_unpublished
 from meshfl.admin.registry import read_registry
 from meshfl.client.node import NodeClient
+from meshfl.client.schema import ChangeReceipt
 from meshfl.errors import InputError, MeshflError
 from meshfl.faults.actions import NodeConditions
 from meshfl.launcher.fault_commands import ApplyConditions, BlockPeers
@@ -385,3 +386,29 @@ def test_keep_fleet_adopts_no_local_change_from_another_node(create_towns, monke
     alternate_nodes(monkeypatch, map(fleet.get_client, [0, 0, 3, 3]))
     fleet.run_command("device", "publish", "--keep", "fleet", "--url", urls[0])
     assert read_registry(fleet.state).changes[0] == read_registry(copy).changes[0]
+
+
+def test_a_slow_receipt_without_a_majority_is_not_requested_ten_times(monkeypatch):
+    clock = Mock(now=0.0)
+    clock.monotonic = lambda: clock.now
+
+    def run_census(*_, **__):
+        clock.now += 10
+        return ChangeReceipt(1, False)
+
+    gateway = Mock(upload_changes=Mock(side_effect=run_census))
+    gateway.reload_head.return_value = gateway
+    monkeypatch.setattr(delivery, "time", clock)
+    assert not delivery.upload_changes(gateway, [], delivery.ATTEMPT_COUNT).reaches_majority
+    assert gateway.upload_changes.call_count == 2
+
+
+def test_an_enrollment_warns_once_half_of_the_indexes_are_used(create_towns, monkeypatch, caplog):
+    monkeypatch.setattr(enrollment, "MAX_DEVICE_COUNT", 8)
+    fleet = create_towns([3, 3], 2)
+    options = "--neighbors", fleet.towns[1][0], "--node", "node-1"
+    fleet.run_command("device", "enroll", "first", *options)
+    fleet.run_command("device", "revoke", "first")
+    assert "device indexes" not in caplog.text
+    fleet.run_command("device", "enroll", "second", *options)
+    assert "region 'b' has used 5 of its 8 device indexes" in caplog.text

@@ -27,6 +27,9 @@ from meshfl.node.enrollments import open_body, sign_body
 ATTEMPT_COUNT = 10
 # The attempts also outlast the repair of a tree on stream links.
 RETRY_SECONDS = 1.0
+# On field links, each receipt without a majority takes a census at 3 border devices in turn. No
+# further one is requested after this time.
+MINORITY_RETRY_TIMEOUT_SECONDS = 15.0
 
 
 class Outcome(Enum):
@@ -96,12 +99,13 @@ def upload_changes(
 ) -> ChangeReceipt | NodeError:
     """Return the best receipt, or else the last error."""
     chain_hashes, receipt = list_chain_hashes(changes), None
+    deadline = time.monotonic() + MINORITY_RETRY_TIMEOUT_SECONDS
     while True:
         attempt_count -= 1
         try:
             start = gateway.count_common_changes(chain_hashes)
             receipt = gateway.upload_changes(changes, start, confirms_majority=confirms_majority)
-            if receipt.reaches_majority or not attempt_count:
+            if receipt.reaches_majority or not attempt_count or time.monotonic() > deadline:
                 return receipt
         except NodeError as error:
             # With this status, the upload has reached a node that lacks earlier changes.

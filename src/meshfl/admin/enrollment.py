@@ -1,5 +1,6 @@
 """Enrolls and replaces devices: signs the change, and writes the directories of the new nodes."""
 
+import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -47,6 +48,8 @@ from meshfl.protocol.index_sets import encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 
 PUBLIC_KEY_BYTES = 33
+
+logger = logging.getLogger(__name__)
 
 
 class NewDevice(NamedTuple):
@@ -99,7 +102,17 @@ def enroll_devices(
     _provision_nodes(state, new_records, issue)
     write_ratings(state, (record for record in rated_records if record.entry.name in fleet.nodes))
     state.save_registry()
+    _warn_of_used_indexes(len(registry.device_ids), fleet.region_name)
     return [record.entry for record in hosts.values()]
+
+
+def _warn_of_used_indexes(used_count: int, region_name: str) -> None:
+    if 2 * used_count > MAX_DEVICE_COUNT:
+        logger.warning(
+            f"warning: the {f'region {region_name!r}' if region_name else 'fleet'} has used "
+            f"{used_count:,} of its {MAX_DEVICE_COUNT:,} device indexes, and a revocation frees "
+            "none; use `meshfl device replace`, which keeps the index, or plan a new fleet"
+        )
 
 
 def replace_device(
