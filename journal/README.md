@@ -163,6 +163,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The cost of the live cycle](live-cycle.md)
 - [The time of every command and route](command-times.md)
 - [Runs on many machines](many-machines.md)
+- [Overlapping faults on 1,152 nodes and at 400,000 devices](overlapping-faults.md)
 - [A blackout with 100,000 devices per node](large-node-restarts.md)
 
 ## Verification
