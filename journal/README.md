@@ -179,6 +179,7 @@ the code of its time; the [manual](../README.md#documentation) describes the pre
 - [The independent promise check](promise-check.md)
 - [The promise check of release 0.5.0](promise-check-0.5.0.md)
 - [The release check of 0.5.0](release-check-0.5.0.md)
+- [The outcome of each known bug of 0.5.0](known-bugs-of-0.5.0.md)
 - [Observing a run](run-observation.md)
 - [Result archives](result-archives.md)
 
