@@ -148,7 +148,9 @@ def test_a_repeated_recovery_makes_no_voters_of_unused_directories(create_fleet)
     fleet.wait_for_new_version(*range(4))
     fleet.kill_nodes(*range(4))
     for _ in range(2):
-        assert run_json("recover", "--state", fleet.state)["rejoining_nodes"] == ["node-4"]
+        result = run_json("recover", "--state", fleet.state)
+        assert result["voting_nodes"] == [f"node-{node}" for node in range(4)]
+        assert (result["rejoining_nodes"], result["lost_nodes"]) == ([], ["node-4"])
 
 
 @pytest.mark.parametrize("is_recovered_twice", [False, True])

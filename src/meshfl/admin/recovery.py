@@ -189,7 +189,8 @@ def recover_fleet(
                 )
                 report_progress(f"Converted {survivor.node}")
             write_fleet_id(operator, configs, generation.fleet_id)
-    surviving_names = {survivor.node for survivor in survivors}
+    # An unused directory that `init` left behind says nothing about the node's own disk.
+    surviving_names = {s.node for s in survivors if s.is_used or s.is_explicit}
     revoked_names = list_nodes_with_revoked_keys(operator.registry)
     names = [name for name in names if name not in revoked_names]
     return RecoveryResult(

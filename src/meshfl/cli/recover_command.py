@@ -218,7 +218,7 @@ def print_result(result: "RecoveryResult") -> None:
     for label, names in (
         ("Start these nodes, which form the quorum", result.voting_nodes),
         ("These rejoin on their data directories", result.rejoining_nodes),
-        ("These rejoin on empty data directories", result.lost_nodes),
+        ("These rejoin on empty data directories, or after `recover --rejoin`", result.lost_nodes),
         (
             "These have a revoked key; run `meshfl device replace --whole-node`",
             result.revoked_nodes,
