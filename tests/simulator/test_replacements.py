@@ -153,3 +153,20 @@ def test_a_revocation_is_committed_before_the_next_round_is_due():
         for node in range(3):
             simulation.apply_action(StartNode(node))
         assert collect_entries(simulation, 60)
+
+
+def test_the_record_drops_the_incarnation_of_a_revoked_device():
+    with start_simulation(LightFleet(15, 5, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(100)
+        simulation.switch_incarnation(4)
+        simulation.run_for(100)
+        revoked, *others = simulation.plan.placement.node_ranges[4]
+        assert set(get_newest_epoch(simulation).incarnations) == {revoked, *others}
+        simulation.revoke_device(revoked)
+        simulation.run_for(1000)
+        assert set(get_newest_epoch(simulation).incarnations) == set(others)
+        # The signed replacement of that device requests no further early epoch.
+        number = get_newest_epoch(simulation).number
+        simulation.run_for(900)
+        assert get_newest_epoch(simulation).number == number + 1
+    assert not has_forked(simulation.entries)

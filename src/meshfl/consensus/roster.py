@@ -7,7 +7,7 @@ a quorum to a minority of the devices that were admitted and not revoked.
 
 from collections.abc import Iterable, Mapping
 
-from pyroaring import AbstractBitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.consensus.quorum import Tally
 
@@ -44,7 +44,14 @@ def update_roster(
     return (roster | admitted) - revoked or roster
 
 
-def plan_incarnations(recorded: Mapping[int, int], signed: Mapping[int, int]) -> Mapping[int, int]:
-    """Return each device's highest incarnation. A proposer may lack a recorded replacement."""
-    raised = {index: value for index, value in signed.items() if value > recorded.get(index, 0)}
-    return {**recorded, **raised} if raised else recorded
+def plan_incarnations(
+    recorded: Mapping[int, int], signed: Mapping[int, int], removed: AbstractBitMap
+) -> Mapping[int, int]:
+    """Return each device's highest incarnation. A proposer may lack a recorded replacement.
+
+    `removed` has the revoked devices outside the roster, which have no vote and need no entry.
+    """
+    raised = {i: n for i, n in signed.items() if n > recorded.get(i, 0) and i not in removed}
+    if not raised and not (removed and removed.intersect(BitMap(recorded))):
+        return recorded
+    return {i: n for i, n in {**recorded, **raised}.items() if i not in removed}
