@@ -4,7 +4,12 @@ import numpy as np
 import pytest
 
 from tests.learning.support import START_SECONDS, create_buffer, create_workload
-from tests.learning.test_transients import STEPS, compute_probabilities, generate_feeder
+from tests.learning.test_transients import (
+    STEPS,
+    compute_forecasts,
+    compute_probabilities,
+    generate_feeder,
+)
 
 
 @pytest.mark.parametrize(("load_kw", "earlier_step_count"), [(165, 16), (350, 1)])
@@ -52,3 +57,23 @@ def test_the_first_readings_of_an_overload_count_at_any_interval(
     buffer.add_readings(0, START_SECONDS + interval_seconds * np.arange(len(loads)), loads)
     peak = create_workload(buffer).compute_forecast(0, None).peak
     assert peak.compute_overload_probability(130) >= 0.5
+
+
+def generate_pump(seed, day_count=28):
+    """Return 3 kW, and 500 kW more for two hours of each day, at varying times."""
+    starts = np.random.default_rng(seed).integers(80, size=(day_count, 1))
+    return 3.0 + 500 * ((np.arange(96) - starts) // 8 == 0).ravel()
+
+
+def test_a_daily_pump_at_varying_times_is_no_fault():
+    forecasts = compute_forecasts([generate_pump(seed) for seed in range(4)], 96)
+    assert min(f.peak.compute_overload_probability(400) for f in forecasts) > 0.9
+    assert np.mean([f.load_kw for f in forecasts]) > 0.6 * generate_pump(0).mean()
+    running = [np.append(generate_pump(0), [3] * 40 + [503] * count) for count in range(1, 5)]
+    assert min(compute_probabilities(running, 4, 400)) >= 0.5
+
+
+def test_a_pump_with_a_weekday_timer_causes_no_alarm_on_a_weekend():
+    days, slots = np.divmod(np.arange(26 * 96), 96)
+    loads = 3.0 + 500 * ((days % 7 < 5) & (slots // 8 == 5))
+    assert compute_probabilities([loads], 96, 400)[0] < 0.1

@@ -25,6 +25,8 @@ _MIN_ARBITRARY_CODE_KW = 30_000
 _ROUNDED_LIMITS_KW = frozenset(round_readings(REGISTER_LIMITS_KW).tolist())
 # This share of a scheduled load's readings has a counterpart a day or a week away.
 _MIN_RECURRING_SHARE = 0.75
+# A load without a schedule starts on at least this many days.
+_MIN_FREQUENT_DAY_COUNT = 5
 
 
 def remove_error_codes(values: Floats, day_steps: int, min_remaining_count: int = 1) -> None:
@@ -60,15 +62,29 @@ def _select_faults(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -
     levels = set(series[is_high].tolist())
     if len(levels) <= _MAX_CODE_COUNT and all(map(can_be_code, levels)):
         return is_high
-    is_recurring = np.zeros_like(is_high)
-    for lag in day_steps, 7 * day_steps:
-        is_recurring[lag:] |= is_high[:-lag]
-        is_recurring[:-lag] |= is_high[lag:]
-    if is_recurring[is_high].mean() >= _MIN_RECURRING_SHARE:
+    if is_scheduled(is_high, day_steps) or is_frequent(series, is_high, day_steps):
         return np.zeros_like(is_high)
     # What has not ended may be a step.
     last_step = int(np.flatnonzero(np.isfinite(series) & ~is_high)[-1])
     return is_high & (np.arange(len(series)) < last_step)
+
+
+def is_scheduled(is_high: NDArray[np.bool_], day_steps: int) -> bool:
+    is_recurring = np.zeros_like(is_high)
+    for lag in day_steps, 7 * day_steps:
+        is_recurring[lag:] |= is_high[:-lag]
+        is_recurring[:-lag] |= is_high[lag:]
+    return bool(is_recurring[is_high].mean() >= _MIN_RECURRING_SHARE)
+
+
+def is_frequent(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -> bool:
+    """Return whether a load that a feeder can carry has switched on during many days."""
+    (steps,) = np.isfinite(series).nonzero()
+    start_steps = steps[1:][is_high[steps[1:]] & ~is_high[steps[:-1]]]
+    # Days end at the newest reading, so that their number does not depend on the window.
+    day_count = len(set(((steps[-1] - start_steps) // day_steps).tolist()))
+    is_plausible = (np.abs(series[is_high]) < _MIN_ARBITRARY_CODE_KW).mean() > 0.5
+    return bool(is_plausible and day_count >= _MIN_FREQUENT_DAY_COUNT)
 
 
 def remove_lone_spikes(values: Floats) -> None:

@@ -6,11 +6,17 @@ extremes. The device's own peaks show both (journal/peak-forecasts.md).
 
 import numpy as np
 
+from meshfl.learning.analog.reductions import compute_quantiles
 from meshfl.learning.arrays import Floats, count_steps
+from meshfl.learning.error_codes import is_frequent, is_scheduled
 
 _DAY_COUNT = 28
 # With fewer errors, their 90% quantile lies beyond the highest.
 _MIN_ERROR_COUNT = 9
+# A burst exceeds this multiple of the 90% quantile of the magnitudes, so no step's bound shows it.
+_MIN_BURST_RATIO = 10
+# The bursts of this many of the newest days count.
+_BURST_DAY_COUNT = 14
 
 
 def measure_past_rises(readings: Floats, horizon: int, slot_count: int) -> Floats:
@@ -40,3 +46,28 @@ def measure_past_rises(readings: Floats, horizon: int, slot_count: int) -> Float
     )
     rises = np.diff(below + positions % 1 * (above - below))[..., 0]
     return np.where(error_counts >= _MIN_ERROR_COUNT, rises, np.nan).astype(np.float32)
+
+
+def include_bursts(extremes: Floats, readings: Floats, horizon: int, slot_count: int) -> None:
+    """Edit `extremes`, [peak or negated trough, device, path], for bursts at varying times.
+
+    At least as many paths then have a burst as past days had one in the hours of the horizon.
+    """
+    day_count = min(readings.shape[1] // slot_count, _BURST_DAY_COUNT)
+    if not day_count:
+        return
+    recent = readings[:, -day_count * slot_count :]
+    magnitudes = np.abs(recent)
+    is_burst = magnitudes > _MIN_BURST_RATIO * compute_quantiles(magnitudes, [0.9])[0, :, None]
+    for row in np.flatnonzero(is_burst.any(1)):
+        arguments = is_burst[row], slot_count
+        if is_scheduled(*arguments) or not is_frequent(recent[row], *arguments):
+            continue
+        days = (recent[row] * is_burst[row]).reshape(day_count, slot_count)[:, :horizon]
+        if not len(days := days[np.isfinite(days).any(1)]):
+            continue
+        ranks = np.arange(extremes.shape[2]) * len(days) // extremes.shape[2]
+        for paths, loads in zip(extremes[:, row], (days, -days), strict=True):
+            bursts = np.sort(np.fmax.reduce(loads, 1))[ranks]
+            order = paths.argsort(kind="stable")[bursts > 0]
+            paths[order] = np.maximum(paths[order], bursts[bursts > 0])

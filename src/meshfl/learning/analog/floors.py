@@ -83,10 +83,12 @@ def _estimate_burst_loads(
     is_burst, week_steps = residuals > _MIN_BURST_RANGES * (high - low), 7 * day_steps
     if not is_burst.any():
         return np.zeros(leads.shape, np.float32)
-    # A burst that recurs a week apart is a schedule, which the network follows.
+    # Bursts that recur a week apart are a schedule, which the network follows.
     is_weekly = np.zeros_like(is_burst)
     is_weekly[:, week_steps:] = is_burst[:, :-week_steps]
     is_weekly[:, :-week_steps] |= is_burst[:, week_steps:]
+    # Fewer than half of them recur by chance.
+    is_weekly &= (2 * (is_weekly & is_burst).sum(1) > is_burst.sum(1))[:, None]
     block_steps = _BLOCK_DAYS * day_steps
     bursts = (residuals * (is_burst & ~is_weekly))[:, residuals.shape[1] % block_steps :]
     block_loads = compute_mean(bursts.reshape(len(bursts), -1, block_steps))

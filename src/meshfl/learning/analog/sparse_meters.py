@@ -14,6 +14,8 @@ from meshfl.learning.arrays import Floats, count_steps
 # A history is sparse if under this share of its readings directly follow another.
 _MAX_PAIR_SHARE = 0.1
 _MAX_INTERPOLATED_DAYS = 0.25
+# A time of day is unobserved with at most this share of the readings of the best observed one.
+_MAX_UNOBSERVED_SHARE = 0.2
 # For normal noise, the 90% quantile over the mean magnitude of a sum of four values.
 _NOISE_FACTOR = 0.8
 # Changes are clipped at this multiple of this quantile, which 1% of normal ones exceed.
@@ -49,6 +51,19 @@ def interpolate_sparse_rows(windows: Windows) -> Floats:
                 if abs(change_kw) > limit:
                     _flatten_last_gap(past[row], knots[-2:], targets, change_kw)
     return noise_kw
+
+
+def interpolate_unobserved_slots(windows: Windows) -> None:
+    """Edit the loads at the times of day that rarely have a reading, as with a 20-minute meter."""
+    past, day_steps = windows.loads[:, : windows.origin_column + 1], windows.day_steps
+    counts = (past == past).reshape(len(past), -1, day_steps).sum(1)
+    is_unobserved = counts <= _MAX_UNOBSERVED_SHARE * counts.max(1, keepdims=True)
+    for row in np.flatnonzero(is_unobserved.any(1) & counts.any(1)):
+        (columns,) = (past[row] == past[row]).nonzero()
+        targets = _find_short_gaps(columns, day_steps)
+        targets = targets[is_unobserved[row, targets % day_steps]]
+        knots = columns[~_find_spikes(past[row, columns])]
+        past[row, targets] = np.interp(targets, knots, past[row, knots])
 
 
 def _measure_new_deviation(loads: Floats, knots: Indexes, day_steps: int) -> float:
