@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.faults.actions import NodeConditions, SetConditions, SetCuts, StartNode, StopNode
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.repair import Repair
 from meshfl.node.neighbor_contact import list_new_links
@@ -430,3 +430,27 @@ def test_devices_that_a_relays_death_has_cut_off_report_no_quorum_after_one_repa
         assert status.state == "paused" and status.reason.startswith("electing a proposer")
         simulation.run_for(FIELD_REPAIR_SECONDS)
         assert simulation.get_statuses()[child].reason.startswith("no quorum: 2 voters present")
+
+
+def test_a_relay_with_a_full_disk_searches_for_an_absent_neighbor():
+    ring = list(pairwise([0, *range(6, 13), 0]))
+    with create_simulation([*combinations(range(6), 2), *ring]) as simulation:
+        run_to_round(simulation, 3)
+        [root] = list_roots(simulation)
+        waves = {index: get_device(simulation, index).waves for index in range(13)}
+        neighbors = {i: host.specs[i].neighbors for i, host in get_device_hosts(simulation).items()}
+        leaf = next(i for i in waves if len(neighbors[i]) == 2 and not waves[i].children)
+        parent = waves[leaf].position.parent
+        [relay] = set(neighbors[leaf]) - {parent}
+        conditions = NodeConditions(is_disk_full=True)
+        simulation.apply_action(SetConditions(get_node(simulation, relay), conditions))
+        for number in range(4):
+            simulation.run_for(30)
+            if number == 1:
+                set_running(simulation, parent, False)
+            get_device(simulation, root).proposer._pacer.request_round()
+            # Makes the simulator read the host's new deadline.
+            set_running(simulation, root, True)
+            simulation.run_for(60)
+        statuses = simulation.get_statuses()
+        assert statuses[leaf].serving.round >= statuses[root].serving.round - 1 >= 6

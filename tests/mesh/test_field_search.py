@@ -130,7 +130,7 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
 
 def list_unsearched_indexes(present, protocol_level=2, roster_size=2000):
     """Return the indexes that each census before a long pause omits, without a quorum."""
-    port, runner = Mock(has_field_links=True, get_time=lambda: 0.0), Mock()
+    port, runner = Mock(has_field_links=True, get_time=lambda: 0.0), Mock(abstainers=None)
     waves, plans = Waves(port, hop_seconds=0.065), []
     tree = Mock(is_transfer_target=False, get_protocol_level=lambda: protocol_level)
     pacer = Pacer(port, tree, waves, runner, 900, plans.append, Mock())

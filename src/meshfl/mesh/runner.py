@@ -17,7 +17,7 @@ from meshfl.mesh.late_subtrees import FORWARDED_LATE_RATIO
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import MIN_REPAIR_SECONDS, Waves
-from meshfl.protocol.answers import Answer, ValidationAnswer
+from meshfl.protocol.answers import Answer, CensusAnswer, CollectAnswer, ValidationAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.mesh_messages import CensusPlan, Flush, WaveHeader
@@ -110,6 +110,8 @@ class WaveRunner:
         # The duration of the newest census, and that of all waves.
         self.census_seconds = self.busy_seconds = 0.0
         self.round_seconds = 0.0
+        # The devices that answered the newest census or collect wave without a vote.
+        self.abstainers: bytes | None = None
 
     def schedule_step(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         """Set the root's only timer, replacing the previous one."""
@@ -270,6 +272,8 @@ class WaveRunner:
             self._measured_height = height
         kind, timeout_seconds = self._kind, self._get_timeout()
         answer = self._waves.content.take_answer()
+        if isinstance(answer, CensusAnswer | CollectAnswer):
+            self.abstainers = answer.abstainers
         reply_count = _count_replies(answer)
         self._port.record_event(
             WaveEnd(kind.value, reply_count, duration_seconds, self._is_flushed, device_count)
