@@ -21,3 +21,5 @@ A post that waited for a compaction could be overtaken inside the node too.
 A post for 2,000 devices took 48 ms (38 to 51) instead of 39 (34 to 49), and a numbered correction of all of them 73 ms instead of 34 (three alternating runs on a 32-core virtual machine).
 
 **Tests.** `tests/node/test_late_posts.py`. Its former expected failure posted the three indistinguishable requests, and now numbers them.
+
+**Later.** [A refused post is admitted at its repetition](overlapping-posts-starve-backfill.md).

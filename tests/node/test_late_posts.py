@@ -7,6 +7,7 @@ import os
 import signal
 from contextlib import closing
 from datetime import timedelta
+from functools import partial
 from http.client import HTTPConnection
 
 import pytest
@@ -59,6 +60,41 @@ async def test_only_a_correction_refuses_lower_numbers_and_only_for_its_device(t
         assert node.log.read_readings(1)["load_kw"].tolist() == [4, 1]
 
 
+@pytest.mark.parametrize("offset_seconds", [0, -86_400])
+@run_async
+async def test_a_frequent_sender_refuses_another_senders_post_only_once(tmp_path, offset_seconds):
+    async with ReadingNode(tmp_path / "store") as node:
+        post_frequent = partial(node.post_readings, 1, [FIRST_TIMESTAMP], [1])
+        post_slow = partial(node.post_readings, 1, [FIRST_TIMESTAMP + offset_seconds], [2])
+        for sequence in 100, 200:
+            await post_frequent(sequence=sequence)
+        with pytest.raises(OutdatedPostError, match="number 200"):
+            await post_slow(sequence=1)
+        await post_frequent(sequence=300)
+        with pytest.raises(OutdatedPostError):
+            await post_slow(sequence=1)
+        await post_slow(sequence=201)
+        assert node.log.read_readings(1)["load_kw"][0] == 2
+        for post_again, sequence in (post_slow, 201), (post_frequent, 250):
+            with pytest.raises(OutdatedPostError, match="number 300"):
+                await post_again(sequence=sequence)
+
+
+@pytest.mark.parametrize("stored_sequence", [None, 5])
+@run_async
+async def test_a_delayed_repetition_undoes_no_correction(tmp_path, stored_sequence):
+    async with ReadingNode(tmp_path / "store") as node:
+        post_load = partial(node.post_readings, 1, [FIRST_TIMESTAMP])
+        for sequence in 2, 3:
+            await post_load([1], sequence=sequence)
+        with pytest.raises(OutdatedPostError):
+            await post_load([500], sequence=1)
+        await post_load([500], sequence=stored_sequence)
+        await post_load([5], sequence=6)
+        with pytest.raises(OutdatedPostError):
+            await post_load([500], sequence=4)
+
+
 @run_async
 async def test_a_post_is_not_stored_if_its_client_leaves_during_a_compaction(tmp_path, monkeypatch):
     async with ReadingNode(tmp_path / "store") as node:
@@ -106,7 +142,9 @@ def test_a_node_stores_no_post_that_arrives_with_the_close_of_its_connection(fle
     assert client.get_forecast(device.device_id).origin == forecast.origin
 
 
-def test_a_node_refuses_an_outdated_number_and_the_client_overtakes_a_high_one(fleet):
+def test_a_node_refuses_an_outdated_number_and_the_client_overtakes_a_high_one(fleet, monkeypatch):
+    # An upload can outlast the deadline for retries.
+    monkeypatch.setattr("meshfl.client.node.RETRY_TIMEOUT_FACTOR", 0)
     client = fleet.get_client(0)
     device = client.list_devices()[1]
 

@@ -415,7 +415,9 @@ class NodeClient:
                     raise
             time.sleep(delay_seconds)
 
-    def _attempt_request(self, method: str, path: str, body: bytes | None) -> bytes | None:
+    def _attempt_request(
+        self, method: str, path: str, body: bytes | None, *, is_repetition: bool = False
+    ) -> bytes | None:
         """Return None if the gateway, which limits that time, still waits for another node."""
         headers = self._select_headers(method, path)
         if method == "POST" and path.endswith("/readings"):
@@ -450,6 +452,9 @@ class NodeClient:
         min_sequence = response.getheader(SEQUENCE_HEADER, "")
         if response.status == HTTPStatus.CONFLICT and min_sequence.isdecimal():
             self._advance_sequence(int(min_sequence))
+            if not is_repetition:
+                # The node admits the repetition, so neither a delay nor the deadline applies.
+                return self._attempt_request(method, path, body, is_repetition=True)
             raise NodeOverloadError(self.url, cause, 0)
         raise NodeError(self.url, cause, response.status)
 

@@ -1,14 +1,19 @@
 """Refuses a post that its sender numbered before a stored correction for one of its devices.
 
 For example, post 1 has a wrong load, post 2 corrects it, and a proxy then sends post 1 again. A
-refusal has no effect, so a sender that still waits repeats its post with a higher number.
+refusal has no effect, so a sender that still waits repeats its post with a higher number. That
+repetition ignores the corrections since the refusal, or a frequent sender would starve a slow one.
 """
 
+import hashlib
 from collections.abc import Callable
 
 from meshfl.errors import MeshflError
 from meshfl.readings.log import READING_FORMAT, Entries, ReadingLog, split_entries
 from meshfl.readings.posted import MAX_TIMESTAMP_US
+
+# This exceeds the number of concurrent requests. A forgotten refusal costs one more repetition.
+MAX_REFUSAL_COUNT = 4096
 
 
 class OutdatedPostError(MeshflError):
@@ -28,6 +33,8 @@ class PostOrder:
         self._log, self._get_newest_us = log, get_newest_us
         # By device, a bound on the timestamps that it has posted, including withdrawn ones.
         self._newest_us: dict[int, int] = {}
+        # By the hash of its entries, the number that a refused post needs until it is stored.
+        self._refusals: dict[bytes, int] = {}
 
     def admit_post(self, entries: Entries, sequence: int | None) -> dict[bytes, bytes]:
         """Return the rows to store with `entries`, or raise OutdatedPostError."""
@@ -36,8 +43,7 @@ class PostOrder:
             (device, *_find_time_range(records)) for device, records in split_entries(entries)
         ]
         min_sequence = max(log.get_correction_sequence(device) for device, _, _ in ranges)
-        if sequence is not None and sequence < min_sequence:
-            raise OutdatedPostError(sequence, min_sequence)
+        self._check_sequence(entries, min_sequence if sequence is None else sequence, min_sequence)
         rows: dict[bytes, bytes] = {}
         for device, first_us, last_us in ranges:
             newest_us = earlier_us = self._newest_us.get(device, -1)
@@ -46,10 +52,26 @@ class PostOrder:
                 if log.get_correction_sequence(device):
                     # Before the node's start, that correction may have withdrawn a later reading.
                     earlier_us = MAX_TIMESTAMP_US
-            if sequence is not None and first_us <= earlier_us:
+            if (
+                sequence
+                and first_us <= earlier_us
+                and sequence >= log.get_correction_sequence(device)
+            ):
                 rows |= log.record_correction_sequence(device, sequence)
             self._newest_us[device] = max(newest_us, last_us)
         return rows
+
+    def _check_sequence(self, entries: Entries, sequence: int, min_sequence: int) -> None:
+        refusals = self._refusals
+        if sequence >= min_sequence and not refusals:
+            return
+        key = hashlib.sha256(entries.data).digest()
+        if sequence < refusals.setdefault(key, min_sequence):
+            if len(refusals) > MAX_REFUSAL_COUNT:
+                del refusals[next(iter(refusals))]
+            raise OutdatedPostError(sequence, min_sequence)
+        # The sender may now correct these entries, so no other copy of them is exempt.
+        del refusals[key]
 
 
 def _find_time_range(records: bytes) -> tuple[int, int]:
