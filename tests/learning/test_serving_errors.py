@@ -7,6 +7,7 @@ import pytest
 
 from meshfl.errors import StorageError
 from meshfl.learning.forecaster import Forecaster
+from meshfl.learning.linear import LinearModel
 from meshfl.readings.log import ReadingLog
 from tests.learning.support import (
     START_SECONDS,
@@ -37,6 +38,36 @@ def test_a_device_on_which_the_model_fails_serves_its_local_forecast(
     assert [forecast.source for forecast in forecasts] == [*["cluster"] * 3, "local", "cluster"]
     assert workload.compute_forecast(3, model) == workload.compute_forecast(3, None)
     assert error_type.__name__ in caplog.text and f"{loads[3, -1]}" not in caplog.text
+    caplog.clear()
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+def test_a_forecast_that_is_not_finite_counts_as_an_error(monkeypatch, caplog, value):
+    loads = generate_loads(5)
+    loads[3, -50:-1] = np.nan
+    workload = create_workload(create_buffer(loads), model="linear")
+    model, predict_loads = train_model(workload, range(5)), LinearModel.predict_newest_loads
+
+    def fail_after_gaps(self, parameters, window, origin_count):
+        forecasts = predict_loads(self, parameters, window, origin_count)
+        forecasts[~window.observed[:, -20:-1].any(axis=1), 0, -1] = value
+        return forecasts
+
+    monkeypatch.setattr(LinearModel, "predict_newest_loads", fail_after_gaps)
+    forecasts = workload.compute_forecasts(range(5), model)
+    assert [forecast.source for forecast in forecasts] == [*["cluster"] * 3, "local", "cluster"]
+    assert forecasts[3] == workload.compute_forecast(3, None)
+    assert "FloatingPointError" in caplog.text
+    caplog.clear()
+
+
+def test_the_fallback_after_a_timeout_is_not_cached(caplog):
+    workload = create_workload(create_buffer(generate_loads(5)), model="linear")
+    model = train_model(workload, range(5))
+    with patch.object(LinearModel, "predict_newest_loads", side_effect=TimeoutError):
+        assert workload.compute_forecast(0, model).source == "local"
+    forecast = workload.compute_forecast(0, model)
+    assert forecast.source == "cluster" and workload.compute_forecast(0, model) is forecast
     caplog.clear()
 
 

@@ -83,7 +83,7 @@ def _run_first_round(settings: FleetSettings) -> None:
         aggregation.build_blends(model, total, [model])
     workload.score_models(_DEVICES[:1], [model])
     workload.compute_forecast(_DEVICES[0], model)
-    # A served forecast hides an exception of the model, and clips a value that is not finite.
+    # A served forecast hides an exception of the model, and a value that is not finite.
     [(_, batch)] = buffer.get_batches(_DEVICES[:1])
     [(_, window)] = split_training_windows(
         replace(batch, holidays=settings.holidays), settings.horizon
