@@ -48,6 +48,17 @@ async def test_a_late_resend_undoes_no_correction(tmp_path, loads_kw, has_restar
 
 
 @run_async
+async def test_a_resent_first_null_undoes_no_correction_after_a_restart(tmp_path):
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, [FIRST_TIMESTAMP - 900], [1], sequence=1)
+        await node.post_readings(1, [FIRST_TIMESTAMP], [math.nan], sequence=2)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, [FIRST_TIMESTAMP], [5], sequence=3)
+        with pytest.raises(OutdatedPostError, match="correction with number 3"):
+            await node.post_readings(1, [FIRST_TIMESTAMP], [math.nan], sequence=2)
+
+
+@run_async
 async def test_only_a_correction_refuses_lower_numbers_and_only_for_its_device(tmp_path):
     async with ReadingNode(tmp_path / "store") as node:
         for sequence, offset_seconds in (9, 0), (8, 900), (7, 0), (7, 0):

@@ -8,6 +8,8 @@ repetition ignores the corrections since the refusal, or a frequent sender would
 import hashlib
 from collections.abc import Callable
 
+import numpy as np
+
 from meshfl.errors import MeshflError
 from meshfl.readings.log import READING_FORMAT, Entries, ReadingLog, split_entries
 from meshfl.readings.posted import MAX_TIMESTAMP_US
@@ -26,7 +28,7 @@ class OutdatedPostError(MeshflError):
 
 
 class PostOrder:
-    """Only a post that does not follow a device's earlier timestamps stores its number."""
+    """A post stores its number only if it has a null, or does not follow earlier timestamps."""
 
     def __init__(self, log: ReadingLog, get_newest_us: Callable[[int], int]) -> None:
         """`get_newest_us` bounds the timestamps of a device's logged readings."""
@@ -45,6 +47,8 @@ class PostOrder:
         min_sequence = max(log.get_correction_sequence(device) for device, _, _ in ranges)
         self._check_sequence(entries, min_sequence if sequence is None else sequence, min_sequence)
         rows: dict[bytes, bytes] = {}
+        # The log keeps no timestamp of a null, so only its number tells of it after a restart.
+        withdrawing_devices = set(entries["device"][np.isnan(entries["load_kw"])].tolist())
         for device, first_us, last_us in ranges:
             newest_us = earlier_us = self._newest_us.get(device, -1)
             if newest_us < 0:
@@ -52,11 +56,8 @@ class PostOrder:
                 if log.get_correction_sequence(device):
                     # Before the node's start, that correction may have withdrawn a later reading.
                     earlier_us = MAX_TIMESTAMP_US
-            if (
-                sequence
-                and first_us <= earlier_us
-                and sequence >= log.get_correction_sequence(device)
-            ):
+            is_correction = first_us <= earlier_us or device in withdrawing_devices
+            if sequence and is_correction and sequence >= log.get_correction_sequence(device):
                 rows |= log.record_correction_sequence(device, sequence)
             self._newest_us[device] = max(newest_us, last_us)
         return rows
