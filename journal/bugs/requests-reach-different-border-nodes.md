@@ -8,6 +8,7 @@
 
 **Fix.** Each page names its node and its head's hash. If both differ from those of the first page, the command starts its reads again, up to 10 times, and then fails without a change.
 
-**Left.** `--keep fleet` is refused while the border node itself is on the local branch. Nodes of 0.5.0 show only that they lack changes.
+**Left.** `--keep fleet` is refused while the border node itself is on the local branch, since it cannot supply the other;
+`test_keep_fleet_works_through_a_border_node_of_the_local_branch` is an expected failure. Nodes of 0.5.0 show only that they lack changes.
 
 **Test.** `test_a_node_that_lacks_the_newest_change_is_no_conflict` and `test_keep_fleet_adopts_no_local_change_from_another_node`.

@@ -412,3 +412,17 @@ def test_an_enrollment_warns_once_half_of_the_indexes_are_used(create_towns, mon
     assert "device indexes" not in caplog.text
     fleet.run_command("device", "enroll", "second", *options)
     assert "region 'b' has used 5 of its 8 device indexes" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=MeshflError, reason="docs/reference/known-issues.md")
+def test_keep_fleet_works_through_a_border_node_of_the_local_branch(create_towns):
+    fleet = create_towns([3, 5], 8, [BRIDGE])
+    options, copy = start_with_gateway(fleet), copy_state(fleet)
+    isolate_node(fleet, 3, range(4, 8))
+    for state, node, value in (fleet.state, 3, 2), (copy, 4, 3):
+        target = "--state", state, "--url", fleet.get_entry(node).api_url, "--region", "b"
+        run_command("fleet", "set", f"gossip_steps={value}", "--wait", 0, *target)
+    fleet.send_command(3, BlockPeers([], []))
+    wait_until(lambda: fleet.get_client(3).get_fleet().change_conflict)
+    result = run_command("device", "publish", "--keep", "fleet", "--region", "b", *options)
+    assert result.exit_code == 0
