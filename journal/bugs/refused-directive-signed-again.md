@@ -7,7 +7,7 @@ An independent test found that the same inference dropped a kept rollback and se
 accepted it the second time, a `model` or `horizon` would have ended all chains.
 
 **Fix.** Nodes that find a conflict know its position, and already share their branch's revocations with it. They now share its directives too, which have no effect. The command finds the one
-with the epoch's applied hash at any gateway, and so has the exact fork and the discarded directives. The registry keeps only those that revoke.
+with the epoch's applied hash at any gateway, and so has the exact fork and the discarded directives. That may be a resolution, which the gateway lists among the revocations. The registry keeps only those that revoke.
 
 **Left.** If no node has the applied branch any more, the fork is still inferred, and the command says so. A refusal would make that conflict permanent.
 

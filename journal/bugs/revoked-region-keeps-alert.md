@@ -5,7 +5,7 @@
 **Cause.** Only that region's own chain and the operator knew of it. Missing border links are no evidence, since a dead region looks the same.
 
 **Fix.** The revocation of a region's last device also signs, in each region that it reaches, a BorderChange with `revoked_regions`. `device publish` signs it in the others.
-A node neither polls nor lists those regions. No device can be enrolled there again, so nothing has to reverse it.
+A node neither polls nor lists those regions. `device publish` also takes a region off the list: an independent test had hidden a running one for good, through a backup that lacked its newest devices.
 
 **Cost.** One small change per region, and such a revocation contacts all regions. Nodes of 0.5.0 ignore the field.
 

@@ -37,8 +37,15 @@ def test_no_report_and_no_resolution_rests_on_a_field_that_the_nodes_omit(tmp_pa
         arguments = "publish", "--keep", "local", "--url", urls[9]
         with pytest.raises(MeshflError, match="restart one node with this release"):
             run_device_command(fleet.state, *arguments)
+        for node in NODES[:9]:
+            fleet.send_command(node, BlockPeers(["node-9"], ["node-9"]))
         fleet.stop_node(9)
         fleet.start_node(9, CURRENT)
+        wait_until(client.get_fleet)
+        with pytest.raises(MeshflError, match="have the newest epoch"):
+            run_device_command(fleet.state, *arguments, "--url", urls[0])
+        for node in NODES[:9]:
+            fleet.send_command(node, BlockPeers([], []))
         wait_until(lambda: client.get_fleet().changed_settings)
         with pytest.raises(MeshflError, match="also pass a node that stores it"):
             run_device_command(fleet.state, *arguments)

@@ -265,6 +265,26 @@ def test_a_gateway_on_the_kept_branch_suffices_to_restore_each_setting(create_fl
     wait_until(lambda: client.get_fleet().changed_settings == common | kept)
 
 
+def test_a_kept_setting_takes_effect_after_epochs_applied_another_resolution(create_fleet):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    copy, urls = copy_state(fleet), [fleet.get_entry(node).api_url for node in range(3)]
+    isolate_last_node(fleet, True)
+    api.set_settings(fleet.state, {"training_sample_size": 128}, urls=urls[2:], wait_seconds=0)
+    api.set_frozen(fleet.state, False, urls=urls[2:], wait_seconds=0)
+    for step_count in 2, 3, 4:
+        assert api.set_settings(copy, {"gossip_steps": step_count}, urls=urls[:1])
+    for state, url in (fleet.state, urls[2]), (copy, urls[0]):
+        run_device_command(state, "publish", "--keep", "local", "--url", url)
+    isolate_last_node(fleet, False)
+    client = fleet.get_client(2)
+    wait_until(lambda: client.get_fleet().applied_change_count == 4)
+    wait_until(lambda: len(client.get_changes().branch_revocations) == 2)
+    run_device_command(fleet.state, "publish", "--keep", "local", "--url", urls[2])
+    expected = {"training_sample_size": 128, "gossip_steps": 1}
+    wait_until(lambda: client.get_fleet().changed_settings == expected, 30)
+
+
 def test_a_conflict_with_a_longer_branch_is_reported_after_its_nodes_are_lost(create_fleet):
     fleet = create_fleet(12, 3)
     fleet.start_all()

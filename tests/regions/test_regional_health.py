@@ -3,8 +3,11 @@
 import socket
 from contextlib import closing, suppress
 
+from meshfl.admin.change_signing import issue_change
 from meshfl.admin.discovery import connect_fleet
+from meshfl.admin.regional_changes import open_regional_changes
 from meshfl.client.fleet import FleetClient
+from meshfl.node.changes import BorderChange
 from tests.regions.support import TownFleet
 from tests.support.commands import revoke_devices
 from tests.support.running_fleet import get_metric
@@ -65,6 +68,20 @@ def test_the_revocation_of_a_running_region_ends_its_polls_in_all_others(tmp_pat
             "a",
             "c",
         ]
+
+
+def test_a_publication_lists_a_region_with_devices_again(tmp_path):
+    """A copy that lacked the devices of "b" has announced it as revoked."""
+    with closing(TownFleet(tmp_path, [3, 3], 2, [((0, 0), (1, 0))])) as fleet:
+        fleet.start_all()
+        with open_regional_changes(fleet.state) as changes:
+            state = changes.open_region("a")
+            issue_change(state, lambda number: BorderChange(number, [], [], revoked_regions=["b"]))
+            state.save_registry()
+        gateway = fleet.get_client(0)
+        assert gateway.get_summary().region_names == ["a"]
+        fleet.run_command("device", "publish", "--url", gateway.url)
+        assert gateway.get_summary().region_names == ["a", "b"]
 
 
 def test_a_former_border_peer_is_not_named_for_a_revoked_index_of_this_region(tmp_path):

@@ -119,11 +119,12 @@ def align_borders(changes: RegionalChanges, names: Iterable[str]) -> None:
 
 
 def announce_revoked_regions(changes: RegionalChanges) -> None:
-    """Tell each region that can be reached which others have no device left."""
+    """Tell each region that can be reached which others have no device left.
+
+    The list can shrink, since another copy may have enrolled devices that this one did not know.
+    """
     active_names = [name for name in changes.region_names if any(changes.list_device_ids(name))]
     revoked_names = [name for name in changes.region_names if name not in active_names]
-    if not revoked_names:
-        return
 
     def is_outdated(name: str) -> bool:
         borders = changes.get_registry(name).build_change_log().borders

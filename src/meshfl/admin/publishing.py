@@ -241,9 +241,19 @@ def _synchronize_changes(
             check_kept_rotations(state, chains)
             _mark_unpublished_bodies(state, gateways)
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
-            encoded = {item for gateway in gateways for item in gateway.head.branch_directives}
+            # A resolution is a directive that also revokes.
+            heads = [gateway.head for gateway in gateways]
+            encoded = {
+                i for head in heads for i in (*head.branch_directives, *head.branch_revocations)
+            }
             shared = list(map(decode_branch_revocation, encoded))
             fleet = _get_newest_fleet(current_gateways)
+            newest = fleet if current_gateways == gateways else _get_newest_fleet(gateways)
+            if newest.applied_change_hash != fleet.applied_change_hash:
+                raise MeshflError(
+                    "only nodes of release 0.5.0 have the newest epoch, so nothing was changed; "
+                    "restart one of them with this release, and pass it with --url"
+                )
             directives = list_kept_directives(state, fleet, chains, shared)
             issue_resolution(state, max(terms) + 1, directives)
             for directory in filter(Path.exists, discarded_directories):
