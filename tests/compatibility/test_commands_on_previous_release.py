@@ -29,6 +29,7 @@ def test_no_report_and_no_resolution_rests_on_a_field_that_the_nodes_omit(tmp_pa
         client, names = fleet.get_client(9), [f"node-{node}" for node in NODES[:9]]
         fleet.send_command(9, BlockPeers(names, names))
         wait_until(lambda: NO_QUORUM in (client.get_summary().groups[0].reason or ""))
+        fleet.wait_for_new_version(*NODES[:9])
         assert "Published" in run_device_command(fleet.state, "publish", "--url", urls[0])
         assert "no contact" in run_device_command(fleet.state, "publish", "--url", urls[9])
 
