@@ -1,5 +1,6 @@
 """A change of settings that the fleet cannot run is refused before it ends any chain."""
 
+import asyncio
 import fcntl
 import os
 import sys
@@ -237,7 +238,7 @@ def test_a_change_waits_for_the_slow_trials_of_one_cluster(monkeypatch, profile,
     check_promises(simulation)
 
 
-def start_child_trial(monkeypatch, directory, statement):
+def start_child_trial(monkeypatch, directory, statement, *arguments):
     """Start the trial of a model whose module runs `statement`."""
     monkeypatch.syspath_prepend(directory)
     source = f"import os, sys\nfrom examples.custom_model import TrendModel\n{statement}\n"
@@ -245,11 +246,22 @@ def start_child_trial(monkeypatch, directory, statement):
     settings = FleetSettings(
         fleet_id="fleet", model="child_model:TrendModel", round_interval_seconds=1
     )
-    return trial_process.start_trial(settings)
+    return trial_process.start_trial(settings, *arguments)
 
 
 def test_a_model_that_prints_passes_in_a_child_process(monkeypatch, tmp_path):
     assert start_child_trial(monkeypatch, tmp_path, "print('ready', flush=True)").result() is None
+    assert "child_model" not in sys.modules
+
+
+def test_a_model_whose_import_needs_the_main_thread_passes(monkeypatch, tmp_path):
+    statement = "import signal\nsignal.signal(signal.SIGUSR2, signal.getsignal(signal.SIGUSR2))"
+
+    async def await_trial():
+        loop = asyncio.get_running_loop()
+        await asyncio.wrap_future(start_child_trial(monkeypatch, tmp_path, statement, loop))
+
+    asyncio.run(await_trial())
     assert "child_model" not in sys.modules
 
 

@@ -5,6 +5,7 @@ forecasts meanwhile. The node repeats a trial that has passed in a thread, since
 imported an earlier version of the model's modules.
 """
 
+import asyncio
 import math
 import os
 import signal
@@ -13,6 +14,7 @@ import sys
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
+from importlib import import_module
 
 import msgspec
 
@@ -22,26 +24,28 @@ from meshfl.learning.registry import BUILT_IN_MODELS
 from meshfl.learning.trial import run_trial
 from meshfl.protocol.policy import compute_trial_timeout
 from meshfl.protocol.settings import FleetSettings
+from meshfl.protocol.workload import MODEL_ERRORS
 
 # In UTF-8, this fits the buffer of a pipe, which the node reads only after the child's exit.
 _MAX_MESSAGE_LENGTH = 1000
 
 
-def start_trial(settings: FleetSettings) -> Future[None] | None:
+def start_trial(settings: FleetSettings, loop: asyncio.AbstractEventLoop | None = None) -> Future[None] | None:
     """Return the future of the trial, or run it at once for a built-in model.
 
     A sensor then needs the memory for a second interpreter only if it has a custom model.
+    `loop` runs in the main thread, which some modules need for their import.
     """
     if settings.model in BUILT_IN_MODELS:
         run_trial(settings)
         return None
-    return ModelCall(partial(_run_both_trials, settings), Future()).result
+    return ModelCall(partial(_run_both_trials, settings, loop), Future()).result
 
 
-def _run_both_trials(settings: FleetSettings) -> None:
+def _run_both_trials(settings: FleetSettings, loop: asyncio.AbstractEventLoop | None) -> None:
     timeout_seconds = compute_trial_timeout(settings.round_interval_seconds)
     _run_child(settings, timeout_seconds)
-    call = ModelCall(partial(run_trial, settings), Future())
+    call = ModelCall(partial(_repeat_trial, settings, loop), Future())
     try:
         if not call.wait_for_result(timeout_seconds):
             call.interrupt_thread()
@@ -52,6 +56,27 @@ def _run_both_trials(settings: FleetSettings) -> None:
             "the model passes its trial only in a new process; if you have changed a module "
             f"that is in use, restart the nodes: {error}"
         ) from error
+
+
+def _repeat_trial(settings: FleetSettings, loop: asyncio.AbstractEventLoop | None) -> None:
+    """Import on `loop` only after an error, since a large library would block it for seconds."""
+    module_name = settings.model.partition(":")[0]
+    try:
+        return run_trial(settings)
+    except InputError:
+        if loop is None or module_name in sys.modules:
+            raise
+    try:
+        asyncio.run_coroutine_threadsafe(_import_module(module_name), loop).result()
+        run_trial(settings)
+    finally:
+        sys.modules.pop(module_name, None)
+
+
+async def _import_module(module_name: str) -> None:
+    # The trial reports the error of its own import.
+    with suppress(*MODEL_ERRORS):
+        import_module(module_name)
 
 
 def _build_timeout_error(settings: FleetSettings, timeout_seconds: float) -> InputError:
