@@ -58,6 +58,18 @@ def test_a_hung_job_delays_neither_signatures_nor_a_new_workload():
     assert len(jobs.run_batch()) == 4
 
 
+def test_queued_updates_await_a_thread_between_batches_but_not_past_its_timeout():
+    jobs, runner = start_batch()
+    jobs.add_job(4, JOB, "queued")
+    assert jobs.is_awaiting_thread(4) and not jobs.is_job_running(4)
+    runner.finish_job()
+    assert len(jobs.run_batch()) == 4
+    assert jobs.is_awaiting_thread(4) and not jobs.is_awaiting_thread(0)
+    assert jobs.run_batch() == []
+    runner.future.timeout_error = "no return"
+    assert not jobs.is_awaiting_thread(4)
+
+
 def test_jobs_fail_at_once_while_a_thread_is_past_its_timeout():
     jobs, runner = start_batch()
     runner.future.timeout_error, error = "no return", JobError("training raised TimeoutError")

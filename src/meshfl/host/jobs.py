@@ -81,6 +81,8 @@ class JobQueue:
         # It runs one batch at a time. Only signatures, which need no model, go on meanwhile.
         self._runner = runner
         self._running: _RunningBatch | None = None
+        # Whether the newest batch got a thread. It stays true between two batches.
+        self._uses_threads = False
 
     def add_job(self, index: int, job: Job, callback: Callback, operand: bytes = b"") -> None:
         jobs = self._jobs[type(job)]
@@ -140,6 +142,7 @@ class JobQueue:
         run_job = partial(_isolate_errors, job=job, devices=devices, operands=operands)
         runner = None if type(job) is SignatureJob else self._runner
         if runner and (future := runner.start_job(self.workload, job, devices, run_job)):
+            self._uses_threads = isinstance(future, ThreadFuture)
             self._running = running = _RunningBatch(self.workload, job, devices, operands, future)
             return self._finish_running_batch(running) if future.done() else []
         return self._finish_jobs(job, devices, run_job(self.workload))
@@ -159,6 +162,12 @@ class JobQueue:
         if running is None or not isinstance(running.future, ThreadFuture):
             return False
         return running.future.timeout_error is None and index in running.devices
+
+    def is_awaiting_thread(self, index: int) -> bool:
+        """Return whether an update of device `index` is queued for a thread, and none hangs."""
+        return (
+            self._uses_threads and index in self._jobs[UpdateJob] and not self._get_timeout_error()
+        )
 
     def _get_timeout_error(self) -> str | None:
         future = self._running.future if self._running else None

@@ -30,7 +30,9 @@ from meshfl.protocol.workload import MODEL_ERRORS
 _MAX_MESSAGE_LENGTH = 1000
 
 
-def start_trial(settings: FleetSettings, loop: asyncio.AbstractEventLoop | None = None) -> Future[None] | None:
+def start_trial(
+    settings: FleetSettings, loop: asyncio.AbstractEventLoop | None = None
+) -> Future[None] | None:
     """Return the future of the trial, or run it at once for a built-in model.
 
     A sensor then needs the memory for a second interpreter only if it has a custom model.

@@ -489,7 +489,9 @@ class Node:
             directives=self.changes.directives,
             incarnations=self.changes.incarnations,
             load_workload=self.forecasting.replace_workload if self.forecasting else None,
-            run_trial=partial(start_trial, loop=self.stopped.get_loop()) if self.forecasting else None,
+            run_trial=partial(start_trial, loop=self.stopped.get_loop())
+            if self.forecasting
+            else None,
             job_runner=NodeJobRunner(lambda: self.driver.schedule_slice()),
             verify_weather=self.credentials.verify_relayed_weather,
             record=history.record_event if history else None,

@@ -1,0 +1,13 @@
+# A slow custom model with several batches per node gave no version
+
+**Found by** an independent test of custom models. With calls of 25 s and 80 devices on each of two real nodes, no version followed in 270 s.
+
+**Cause.** A flush waits only for the running batch. The queued ones were abandoned, so the round lacked updates. The collect timeout grows by half per round, but only to 90 s, so larger nodes never reached a majority.
+
+**Fix.** After a flushed collect wave in which a cluster lacked updates, the root of a fleet with a custom model sets `Flush.awaits_writes`, until a collect wave ends within its timeout. A device then waits while its update is queued for a thread, unless one hangs.
+
+**Rejected.** Always waiting: one slow node would delay each round of the fleet by all of its batches. A collect timeout without a ceiling: a frozen disk beside a cluster without history would raise it for ever.
+
+**Cost.** The first slow round gives no version. Meanwhile, rounds also wait for slow nodes of other clusters, and for slow disks up to the write timeout. The wire schema is unchanged. Built-in models run in no thread, and wait as before.
+
+**Tests.** `tests/rounds/test_slow_batches.py`, `test_queued_updates_await_a_thread_between_batches_but_not_past_its_timeout`.
