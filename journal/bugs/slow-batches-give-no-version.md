@@ -6,6 +6,8 @@
 
 **Fix.** After a flushed collect wave in which a cluster lacked updates, the root of a fleet with a custom model sets `Flush.awaits_writes`, until a collect wave ends within its timeout. A device then waits while its update is queued for a thread, unless one hangs.
 
+**Result** (measured on those nodes, one run). A version about every 126 s, which is five calls.
+
 **Rejected.** Always waiting: one slow node would delay each round of the fleet by all of its batches. A collect timeout without a ceiling: a frozen disk beside a cluster without history would raise it for ever.
 
 **Cost.** The first slow round gives no version. Meanwhile, rounds also wait for slow nodes of other clusters, and for slow disks up to the write timeout. The wire schema is unchanged. Built-in models run in no thread, and wait as before.
