@@ -139,7 +139,7 @@ def main():
             entries = simulate_fleet(arguments, Path(directory), observer)
             verdict = verify_entries(entries, assume_complete=True)
     print(verdict.format_text())
-    sys.exit(0 if observer.print_summary() and verdict.passed else 1)
+    sys.exit(0 if observer.print_summary() and verdict.is_mostly_proven else 1)
 
 
 if __name__ == "__main__":

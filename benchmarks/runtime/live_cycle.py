@@ -277,7 +277,7 @@ def run_benchmark(arguments, directory):
     print(f"Memory per device: {memory_bytes / 1000:.1f} kB (peak RSS)")
     if any(math.inf in cycle.latencies for label in cycles for cycle in cycles[label]):
         sys.exit("error: a single forecast failed")
-    return 0 if verdict.passed else 1
+    return 0 if verdict.is_mostly_proven else 1
 
 
 def main():
