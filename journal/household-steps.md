@@ -81,12 +81,13 @@ The network forecasts from the readings divided by the gain, so it needs no trai
 
 | Step | After 2 hours | 4 | 9 | 30 | 60 |
 |---|---|---|---|---|---|
-| 3 times | 16% | 31% | 55% | 67% | 68% |
-| 0.3 times | 26% | 49% | 65% | 69% | 69% |
-| 10 times | 35% | 48% | 64% | 68% | 69% |
+| 3 times | 15% | 28% | 51% | 66% | 67% |
+| 0.3 times | 18% | 40% | 59% | 68% | 69% |
+| 10 times | 30% | 42% | 58% | 67% | 69% |
 | Twice the mean load added, taken for any gain | 5% | 5% | 4% | 2% | 1% |
 
-It finds a step at 0.7% of 4,000 unchanged origins of the households, and 0.5% of the buildings'. The households' MAE is 0.404 / 0.562 instead of 0.404 / 0.561 (4 leads / a day).
+It finds a step at 0.6% of 4,000 unchanged origins of the households, and 0.5% of the buildings'. The households' MAE is 0.404 / 0.562 instead of 0.404 / 0.561 (4 leads / a day).
+Those forecasts are worse on average: an independent scan measured a pinball loss of 0.283 instead of 0.266 there, before [the last condition](bugs/forecast-corrections-misapplied.md) was added.
 Over all fleets and kinds of permanent step, the MAE at 4 leads falls from 0.363 to 0.339 after 6 hours, and from 0.244 to 0.236 after 30.
 
 | Variant | Result |

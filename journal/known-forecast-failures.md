@@ -34,12 +34,12 @@ The method and the episodes are those of [the mixture](deviations-that-end.md#re
 
 With another seed, the same pinball losses go from 0.1775, 0.1046, 0.1307 and 0.1389 to 0.1775, 0.1046, 0.1284 and 0.1359.
 
-A forecast takes more CPU time. These are the medians of three alternating runs of `benchmarks/forecasting/serving_cost.py` on an idle AMD EPYC, in ms, measured before the offset step was added.
+A forecast takes more CPU time. These are the medians of three alternating runs of `benchmarks/forecasting/serving_cost.py` on an idle AMD EPYC, in ms, before [the rules were narrowed](bugs/forecast-corrections-misapplied.md).
 
 | Leads | Batched, before | After | Alone, before | After |
 |---|---|---|---|---|
-| 4 | 1.14 | 1.34 | 9.2 | 9.7 |
-| 96 | 5.5 | 5.8 | 14.1 | 15.5 |
+| 4 | 1.23 | 1.43 | 9.4 | 11.0 |
+| 96 | 5.5 | 6.3 | 15.0 | 16.0 |
 
 ## Idle days
 

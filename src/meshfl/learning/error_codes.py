@@ -78,13 +78,16 @@ def is_scheduled(is_high: NDArray[np.bool_], day_steps: int) -> bool:
 
 
 def is_frequent(series: Floats, is_high: NDArray[np.bool_], day_steps: int) -> bool:
-    """Return whether a load that a feeder can carry has switched on during many days."""
+    """Return whether a load that is no code has switched on, for several readings, on many days."""
     (steps,) = np.isfinite(series).nonzero()
-    start_steps = steps[1:][is_high[steps[1:]] & ~is_high[steps[:-1]]]
-    # Days end at the newest reading, so that their number does not depend on the window.
-    day_count = len(set(((steps[-1] - start_steps) // day_steps).tolist()))
-    is_plausible = (np.abs(series[is_high]) < _MIN_ARBITRARY_CODE_KW).mean() > 0.5
-    return bool(is_plausible and day_count >= _MIN_FREQUENT_DAY_COUNT)
+    loads, days = series[steps], set()
+    edges = np.flatnonzero(np.diff(is_high[steps], prepend=False, append=False))
+    for start, stop in edges.reshape(-1, 2).tolist():
+        # Equal loads within an hour can be the repeats of one reading.
+        is_run = stop - start > max(day_steps / 24, 1) or len(set(loads[start:stop].tolist())) > 1
+        if is_run and not can_be_code(float(loads[start])):
+            days.add((steps[-1] - steps[start]) // day_steps)
+    return len(days) >= _MIN_FREQUENT_DAY_COUNT
 
 
 def remove_lone_spikes(values: Floats) -> None:
@@ -103,6 +106,7 @@ def remove_lone_spikes(values: Floats) -> None:
 def remove_lone_zeros(values: Floats, is_repeat: NDArray[np.bool_] | None) -> None:
     """Edit `values`, [device, step]: the only 0 of a row is a gap, and so are its repeats."""
     is_zero = values == 0
-    zero_counts = count_steps(is_zero if is_repeat is None else is_zero & ~is_repeat)
-    is_lone = (zero_counts == 1) & (np.abs(values) > 0).any(axis=1)
+    readings = values if is_repeat is None else np.where(is_repeat, np.float32(np.nan), values)
+    # The bound needs two other readings.
+    is_lone = (count_steps(readings == 0) == 1) & (count_steps(np.abs(readings) > 0) > 1)
     values[is_zero & is_lone[:, None]] = np.nan

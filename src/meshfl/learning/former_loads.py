@@ -19,6 +19,8 @@ _RANGE_LEVELS = 0.05, 0.95
 _MIN_READING_COUNT = 4
 # A gap that was shortened by this much has lasted for at least two months.
 _SEASON_SECONDS = 6 * 7 * DAY_SECONDS
+# A new season needs readings at this share of the times of day.
+_MIN_SLOT_SHARE = 0.9
 
 
 def remove_former_load(values: Floats, run_step_count: int, *, is_new: bool) -> None:
@@ -49,7 +51,9 @@ def remove_former_season(
     if skipped_step_count * step_seconds < _SEASON_SECONDS:
         return
     former, resumed = _split_readings(values, run_step_count, is_new)
-    if run_step_count * step_seconds < DAY_SECONDS or not (np.abs(resumed) > 0).any():
+    day_steps = DAY_SECONDS // step_seconds
+    slot_count = len(set((np.flatnonzero(resumed == resumed) % day_steps).tolist()))
+    if slot_count < _MIN_SLOT_SHARE * day_steps or not (np.abs(resumed) > 0).any():
         return
     (former_low, former_high), (low, high) = (
         compute_quantiles(readings, _RANGE_LEVELS)[:, 0] for readings in (former, resumed)

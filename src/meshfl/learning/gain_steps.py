@@ -7,11 +7,13 @@ The evidence is a log-likelihood ratio under the distribution of the device's ea
 Those are correlated, so it must also far exceed the same ratio at any earlier time.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.learning.analog.reductions import compute_median
 from meshfl.learning.arrays import Floats
 
 # A step covers at most this many days and a third of the history. The network follows older ones.
@@ -32,6 +34,8 @@ _MIN_EVIDENCE = 6
 _MIN_RECORD_RATIO = 2
 # A step has ended if the newest readings contradict it by this many nats.
 _MAX_CONTRADICTION = 3
+# Divided by the gain, a step's readings reach this share of the median day's peak.
+_MIN_PEAK_SHARE = 0.75
 # An added load moves one of these quantiles of the earlier readings to the step's lower quartile.
 _OFFSET_LEVELS = np.linspace(0.025, 0.775, 16)
 
@@ -80,6 +84,14 @@ def find_gain_step(readings: Floats, day_steps: int) -> GainStep | None:
     (earlier,) = sum_evidence(shifts[index, None], slice(-age))
     if best < _MIN_RECORD_RATIO * (earlier[age:] - earlier[:-age]).max(initial=0):
         return None
+    # A higher base load alone does not show that a scheduled load, such as a heater, is multiplied.
+    gain = float(np.exp(_BIN_WIDTH * shifts[index]))
+    days = readings[(len(readings) - max_age) % day_steps : -max_age]
+    hour_count = math.gcd(day_steps, 24)
+    hours = days.reshape(-1, hour_count, day_steps // hour_count).swapaxes(0, 1)
+    usual_peak_kw = np.nanmax(compute_median(hours.reshape(hour_count, -1)))
+    if np.nanmax(readings[-age:]) / gain < _MIN_PEAK_SHARE * usual_peak_kw:
+        return None
     former = readings[:-max_age][is_reference]
     offsets = np.nanquantile(readings[-age:], 0.25) - np.quantile(former, _OFFSET_LEVELS)
     for offset_kw in offsets:
@@ -87,7 +99,7 @@ def find_gain_step(readings: Floats, day_steps: int) -> GainStep | None:
         ratios = _estimate_log_densities(offset_bins) - densities
         if best < ratios[step_bins[::-1]].cumsum().max() + _MIN_EVIDENCE:
             return None
-    return GainStep(float(np.exp(_BIN_WIDTH * shifts[index])), age)
+    return GainStep(gain, age)
 
 
 def _find_bins(centered_logs: Floats) -> NDArray[np.intp]:

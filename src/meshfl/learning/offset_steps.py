@@ -45,6 +45,9 @@ def find_offset_step(readings: Floats, day_steps: int) -> OffsetStep | None:
     if len(run) < min_count or run[0] == 0 or run[-1] - run[0] >= len(run):
         return None
     offset_kw = float(np.median(residuals[run]))
+    # A load within the earlier peaks can be a holiday's, or that of a new weekly schedule.
+    if offset_kw < 0 or (usual + residuals)[run].max() < np.nanmax(weeks[:-1]) + offset_kw / 2:
+        return None
     residuals[run] -= offset_kw
     is_outlier = np.abs(residuals) > _MAX_ERROR_SHARE * min(abs(offset_kw), np.ptp(usual))
     if is_outlier.mean() > _OUTLIER_SHARE or is_outlier[-_MIN_READING_COUNT:].any():

@@ -63,7 +63,11 @@ def include_bursts(extremes: Floats, readings: Floats, horizon: int, slot_count:
         arguments = is_burst[row], slot_count
         if is_scheduled(*arguments) or not is_frequent(recent[row], *arguments):
             continue
-        days = (recent[row] * is_burst[row]).reshape(day_count, slot_count)[:, :horizon]
+        days = (recent[row] * is_burst[row]).reshape(day_count, slot_count)
+        # The site can rest on this weekday.
+        if day_count >= 7 and not (np.abs(days[-7::-7]) > 0).any():
+            continue
+        days = days[:, :horizon]
         if not len(days := days[np.isfinite(days).any(1)]):
             continue
         ranks = np.arange(extremes.shape[2]) * len(days) // extremes.shape[2]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshfl.learning.analog.experts import Regressions
-from meshfl.learning.analog.history import History
+from meshfl.learning.analog.history import History, take_columns
 from meshfl.learning.analog.levels import divide_sizes
 from meshfl.learning.analog.reductions import (
     compute_mean,
@@ -19,13 +19,14 @@ from meshfl.learning.analog.reductions import (
     fill_missing,
     move_last_axis,
 )
-from meshfl.learning.analog.windows import Indexes
+from meshfl.learning.analog.windows import Indexes, Windows
 from meshfl.learning.arrays import Floats
 
 # A burst exceeds the baseline by this multiple of the range from the 10% to the 90% quantile.
 _MIN_BURST_RANGES = 3
 # Bursts count up to this multiple of their median load over blocks of this many days, so faults in
-# under half of the blocks add nothing. They must occur in this many blocks.
+# under half of the blocks add nothing. They must occur in this many blocks, and the mean of this
+# many newest blocks limits them likewise.
 _MAX_BLOCK_RATIO, _BLOCK_DAYS, _MIN_BLOCK_COUNT = 2, 3, 3
 # The noise is measured on this many of the newest steps, or on a day.
 _NOISE_STEPS = 168
@@ -57,7 +58,7 @@ def measure_floors(history: History, regressions: Regressions, leads: Indexes) -
     loads = history.scaled_loads[:, :stop]
     residuals = loads - np.sinh(history.past_loads - regressions.anomalies)
     return Floors(
-        _estimate_burst_loads(residuals, regressions, leads, day_steps),
+        _estimate_burst_loads(residuals, regressions, leads, history.windows),
         np.sinh(regressions.profile),
         # The loads also have the curvature of their profile, and the residuals its noise.
         np.minimum(*(_estimate_noise_widths(values, day_steps) for values in (loads, residuals))),
@@ -77,22 +78,28 @@ def apply_floors(loads: Floats, floors: Floors) -> None:
 
 
 def _estimate_burst_loads(
-    residuals: Floats, regressions: Regressions, leads: Indexes, day_steps: int
+    residuals: Floats, regressions: Regressions, leads: Indexes, windows: Windows
 ) -> Floats:
+    day_steps, stop = windows.day_steps, windows.origin_column + 1
     low, high = np.sinh(regressions.quantiles[[1, -2]])
-    is_burst, week_steps = residuals > _MIN_BURST_RANGES * (high - low), 7 * day_steps
+    is_high = residuals > _MIN_BURST_RANGES * (high - low)
+    # A single high reading is as likely a fault.
+    is_burst = is_high & (np.roll(is_high, 1, 1) | np.roll(is_high, -1, 1))
     if not is_burst.any():
         return np.zeros(leads.shape, np.float32)
-    # Bursts that recur a week apart are a schedule, which the network follows.
-    is_weekly = np.zeros_like(is_burst)
-    is_weekly[:, week_steps:] = is_burst[:, :-week_steps]
-    is_weekly[:, :-week_steps] |= is_burst[:, week_steps:]
+    # Bursts that recur two days or a week apart are a schedule, which the network follows.
+    is_regular = np.zeros_like(is_burst)
+    for lag in 2 * day_steps, 7 * day_steps:
+        is_regular[:, lag:] |= is_burst[:, :-lag]
+        is_regular[:, :-lag] |= is_burst[:, lag:]
     # Fewer than half of them recur by chance.
-    is_weekly &= (2 * (is_weekly & is_burst).sum(1) > is_burst.sum(1))[:, None]
+    is_regular &= (2 * (is_regular & is_burst).sum(1) > is_burst.sum(1))[:, None]
     block_steps = _BLOCK_DAYS * day_steps
-    bursts = (residuals * (is_burst & ~is_weekly))[:, residuals.shape[1] % block_steps :]
+    bursts = (residuals * (is_burst & ~is_regular))[:, stop % block_steps :]
     block_loads = compute_mean(bursts.reshape(len(bursts), -1, block_steps))
-    limits = _MAX_BLOCK_RATIO * compute_median(block_loads)
+    limits = _MAX_BLOCK_RATIO * np.fmin(
+        compute_median(block_loads), compute_mean(block_loads[:, -_MIN_BLOCK_COUNT:])
+    )
     limits *= (block_loads > 0).sum(1) >= _MIN_BLOCK_COUNT
     # The first harmonic of the time of day. Each slot shares its bursts with the hours around it.
     slot_loads = fill_missing(bursts).reshape(len(bursts), -1, day_steps).sum(1)
@@ -103,7 +110,15 @@ def _estimate_burst_loads(
         weights += amplitudes[:, None] * wave[(leads - 1) % day_steps]
     # Soon after the origin, the load still depends on the newest readings.
     weights *= 1 - regressions.anomaly_model.correlations.clip(0, 1)
-    return fill_missing(weights * np.minimum(compute_mean(bursts), limits)[:, None])
+    is_rest_day = windows.is_rest_day[:, stop % block_steps : stop]
+    rest_loads, working_loads = (
+        compute_mean(np.where(mask, bursts, np.float32(np.nan)))[:, None]
+        for mask in (is_rest_day, ~is_rest_day)
+    )
+    weights *= np.where(
+        take_columns(windows.is_rest_day, stop - 1 + leads), rest_loads, working_loads
+    )
+    return fill_missing(weights * np.minimum(limits / compute_mean(bursts), 1)[:, None])
 
 
 def _estimate_noise_widths(values: Floats, day_steps: int) -> Floats:

@@ -78,6 +78,9 @@ def infer_schedule(history: History, leads: Indexes) -> Schedule:
 
     # [row, lead, calendar day]
     is_same_weekday = days.is_known[:, None] & ((indexes[::-1] + lead_days[..., None]) % 7 == 0)
+    # The site can be closed on that weekday of every week.
+    idle_counts = (is_same_weekday & days.is_idle[:, None])[..., :-1].sum(2)
+    is_resuming &= 2 * idle_counts <= is_same_weekday[..., :-1].sum(2)
     is_day_off = is_rest_lead & is_working_hour & days.works_daily
     is_day_off &= is_same_weekday[..., :-1].sum(2) == 1
     is_day_off &= (days.is_idle[:, None] >= is_same_weekday).all(2)

@@ -1,0 +1,66 @@
+"""Loads that resemble the trigger of a correction of the served forecast, which must not apply."""
+
+import numpy as np
+import pytest
+
+from meshfl.learning.gain_steps import find_gain_step
+from tests.learning.support import create_buffer, create_workload
+from tests.learning.test_household_steps import generate_households
+from tests.learning.test_transients import compute_forecasts, compute_probabilities
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+DAYS, HOURS = np.divmod(np.arange(40 * 96) / 4, 24)
+DAILY_KW = 60 - 20 * np.cos(2 * np.pi * HOURS / 24)
+
+
+def test_a_regular_second_closed_day_stays_idle():
+    loads = np.where((DAYS % 7 > 1) & (HOURS >= 10) & (HOURS < 18), 100.0, 20.0)
+    assert compute_probabilities([loads[: 35 * 96 + 88]], 96, 80)[0] < 0.1
+
+
+def test_a_holiday_of_a_continuous_plant_is_no_offset():
+    loads = (DAILY_KW + 100 * ((DAYS % 7 < 5) & (DAYS != 35)))[: 35 * 96 + 92]
+    assert compute_probabilities([loads], 96, 150)[0] > 0.5
+
+
+def test_the_second_run_of_a_weekly_load_is_no_ended_offset():
+    loads = (DAILY_KW + 100 * ((DAYS % 7 >= 5) & (DAYS > 21)))[: 39 * 96 + 88]
+    assert compute_probabilities([loads], 96, 150)[0] > 0.5
+
+
+def test_a_higher_base_load_does_not_multiply_a_scheduled_heater():
+    loads = generate_households()
+    loads[:, -16:] *= 10
+    loads += 8 * (np.arange(loads.shape[1]) % 96 < 8)
+    assert not any(find_gain_step(readings, 96) for readings in np.float32(loads))
+
+
+def test_a_lone_zero_does_not_lift_the_bound():
+    forecasts = compute_forecasts([np.array([0.0, 5000]), np.array([5000.0, 0])], 4)
+    assert max(max(forecast.upper_kw) for forecast in forecasts) == 0
+
+
+def test_two_evenings_after_a_gap_show_no_season():
+    steps = np.arange(99 * 96 + 84)
+    loads = 40 - 130 * np.maximum(-np.cos(2 * np.pi * steps / 96), 0)
+    loads[(steps >= 28 * 96) & ((steps < 98 * 96) | (steps % 96 // 4 != 20))] = np.nan
+    forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
+    assert forecast.peak.compute_overload_probability(70) > 0.5
+
+
+def test_bursts_of_working_days_do_not_apply_to_a_sunday():
+    is_burst = (np.random.default_rng(0).random(40 * 24) < 0.15).repeat(4)
+    loads = np.where(is_burst & (DAYS % 7 < 5) & (HOURS >= 8) & (HOURS < 18), 50.0, 1)
+    (forecast,) = compute_forecasts([loads[: 34 * 96]], 96)
+    assert np.mean(forecast.load_kw) < 1.3
+    assert forecast.peak.compute_overload_probability(40) < 0.1
+
+
+@pytest.mark.parametrize("fault_kw", [np.linspace(4000, 6000, 7), [2000] + [9999] * 6], ids=str)
+def test_single_faulty_readings_on_many_days_are_no_load(fault_kw):
+    loads = DAILY_KW[: 28 * 96] / 12
+    loads[-100 : -100 - 7 * 170 : -170] = fault_kw[::-1]
+    forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
+    assert np.mean(forecast.load_kw) == pytest.approx(5, rel=0.1)
+    assert forecast.peak.compute_overload_probability(50) == 0
