@@ -6,6 +6,6 @@
 
 **Fix.** A repetition that was signed with a resolution does not count.
 
-**Left** (from reading the code). A kept rollback that failed still counts, and would hide a discarded one with the same target.
+**Later.** [A kept rollback that failed](failed-rollback-hides-discarded-one.md) counted too.
 
 **Test.** `test_a_rollback_that_a_resolution_has_repeated_counts_once`.

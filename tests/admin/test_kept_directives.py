@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from meshfl.admin import resolution
 from meshfl.admin.resolution import _restore_settings, _reverse_rollbacks, list_kept_directives
-from meshfl.client.schema import FleetInfo, RollbackInfo
+from meshfl.client.schema import ClusterInfo, FleetInfo, RollbackInfo
+from meshfl.node.changes import PolicyChange
 from meshfl.protocol.policy import (
     DEFAULT_POLICY,
     LinkedDirective,
@@ -82,6 +83,7 @@ def test_a_discarded_rollback_is_reversed(
         version=30,
         rollback=pending_version and RollbackInfo(pending_version, "pending"),
         rollback_ranges=[(2, 4), (5, 10), (7, 20)],
+        replaced_cluster_ids={},
     )
     kept, discarded, expected = (
         versions and [Rollback("c1", version) for version in versions]
@@ -89,6 +91,45 @@ def test_a_discarded_rollback_is_reversed(
     )
     fleet = SimpleNamespace(clusters=[cluster])
     assert list(_reverse_rollbacks(kept, discarded, fleet)) == expected
+
+
+def create_cluster(rollback, rollback_ranges):
+    return ClusterInfo(
+        "c1", 5, 30, 30, "", "", "", None, None, rollback=rollback, rollback_ranges=rollback_ranges
+    )
+
+
+@pytest.mark.parametrize(
+    ("state", "is_applied", "expected"),
+    [("committed", True, [Rollback("c1", 10)]), ("failed", True, []), ("committed", False, [])],
+)
+def test_the_newest_rollback_tells_which_of_two_with_one_target_has_committed(
+    state, is_applied, expected
+):
+    fleet = SimpleNamespace(clusters=[create_cluster(RollbackInfo(5, state), [(5, 10)])])
+    rollbacks = [Rollback("c1", 5)]
+    assert list(_reverse_rollbacks(rollbacks, rollbacks, fleet, rollbacks * is_applied)) == expected
+
+
+def test_an_inferred_fork_reverses_no_version_that_a_recovery_has_selected():
+    cluster = replace(create_cluster(None, [(5, 10)]), replaced_cluster_ids={10: "g0-c1"})
+    assert list(_reverse_rollbacks([], None, SimpleNamespace(clusters=[cluster]))) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_failed_rollback_hides_no_earlier_discarded_one():
+    """The kept rollback to version 5 has failed, and both discarded ones have committed."""
+    cluster = create_cluster(RollbackInfo(15, "committed"), [(5, 10), (15, 20)])
+    discarded, fleet = [Rollback("c1", 5), Rollback("c1", 15)], SimpleNamespace(clusters=[cluster])
+    signed = list(_reverse_rollbacks(discarded[:1], discarded, fleet, discarded))
+    assert signed == [Rollback("c1", 10)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_refusal_that_this_copy_has_not_seen_is_not_signed_again():
+    """The fleet has refused the common horizon, and accepted the discarded one."""
+    expected = [{"horizon": FleetSettings(fleet_id="f").horizon}]
+    assert restore_settings([{"horizon": 8}], {"horizon": 12}, {"horizon"}) == expected
 
 
 def list_signed_directives(common, changed_settings, rollback_ranges, repeated_index=None):
@@ -99,13 +140,12 @@ def list_signed_directives(common, changed_settings, rollback_ranges, repeated_i
     }
     registry = SimpleNamespace(
         changes=[],
+        refused_changes=[],
         build_change_log=lambda: SimpleNamespace(directives=linked),
         nodes=[SimpleNamespace(config=SimpleNamespace(settings=FleetSettings(fleet_id="f")))],
     )
     rollback = RollbackInfo(rollback_ranges[-1][0], "committed") if rollback_ranges else None
-    cluster = SimpleNamespace(
-        cluster_id="c1", frozen=False, rollback=rollback, rollback_ranges=rollback_ranges
-    )
+    cluster = create_cluster(rollback, rollback_ranges)
     fleet = FleetInfo("f", 40, "", 5, [cluster], [], None, len(common) + 1, changed_settings, "ab")
     fleet = replace(fleet, protocol_level=2)
     return list_kept_directives(SimpleNamespace(registry=registry), fleet, [])
@@ -131,10 +171,24 @@ def test_a_rollback_that_a_resolution_has_repeated_counts_once():
     assert signed == [Rollback("c1", 20)]
 
 
-def test_a_discarded_rollback_from_before_a_recovery_is_named(monkeypatch, caplog):
-    monkeypatch.setattr(resolution, "_list_discarded_directives", lambda *_: [Rollback("g0-c1", 3)])
+def test_a_kept_setting_takes_effect_although_the_fork_is_inferred_too_late():
+    """The fork precedes both directives, but the epoch shows the effect of the second."""
+    kept = [SetSettings((("gossip_steps", 2),)), SetFrozen(False)]
+    assert list_signed_directives(kept, {}, []) == kept[:1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+@pytest.mark.parametrize("directive", [SetSettings((("horizon", 8),)), Rollback("c1", 3)])
+def test_an_inferred_fork_drops_no_kept_directive(directive):
+    """The fork precedes both directives, but the epoch shows the effect of the second."""
+    assert directive in list_signed_directives([directive, SetFrozen(False)], {}, [])
+
+
+def test_a_discarded_rollback_of_an_ended_cluster_is_named(monkeypatch, caplog):
+    discarded = [PolicyChange(0, Rollback("c2", 3))]
+    monkeypatch.setattr(resolution, "_list_discarded_changes", lambda *_: discarded)
     assert list_signed_directives([], {}, []) == []
-    assert "rollback of g0-c1 to version 3 cannot be reversed" in caplog.text
+    assert "rollback of c2 to version 3 cannot be reversed" in caplog.text
 
 
 ROLLBACK, FREEZE = Rollback("c1", 5), SetFrozen(True)

@@ -1,16 +1,19 @@
 """What a discarded or unknown branch of signed changes leaves in epochs and in recoveries."""
 
+from functools import partial
+
 import pytest
 
 from meshfl import api
 from meshfl.admin.change_signing import issue_change
+from meshfl.admin.recovery import EPOCH_STRIDE
 from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.changes import PolicyChange
 from meshfl.node.options import ExitCode
-from meshfl.protocol.policy import StartGeneration, find_first_epoch
+from meshfl.protocol.policy import SetSettings, StartGeneration, find_first_epoch
 from tests.admin.test_life_cycle import READINGS
 from tests.operations.test_change_conflicts import copy_state, isolate_last_node, run_device_command
 from tests.support.commands import run_json
@@ -377,15 +380,44 @@ def test_a_resolution_reverses_a_discarded_horizon_despite_its_freeze(create_fle
     assert not client.get_fleet().clusters[0].frozen
 
 
-def test_a_resolution_restores_the_frozen_model_after_a_discarded_rollback(create_fleet):
+def test_a_resolution_restores_the_model_from_before_a_refused_one(
+    create_fleet, tmp_path, monkeypatch
+):
+    (tmp_path / "refused_model.py").write_text("from meshfl.learning.mlp import MlpModel")
+    monkeypatch.syspath_prepend(tmp_path)
+    fleet = create_fleet(6, 1)
+    fleet.start_all()
+    horizon = read_registry(fleet.state).nodes[0].config.settings.horizon
+    with pytest.raises(api.InputError, match="No module named"):
+        api.set_settings(fleet.state, {"model": "refused_model:MlpModel", "horizon": horizon + 1})
+    model = read_registry(fleet.state).nodes[0].config.settings.model
+    assert api.set_settings(copy_state(fleet), {"model": model, "horizon": horizon + 2})
+    client = start_other_branch(fleet)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    *_, restored = read_registry(fleet.state).build_change_log().directives.values()
+    assert restored.directive == SetSettings((("horizon", horizon),))
+    wait_until(lambda: client.get_fleet().changed_settings["horizon"] == horizon)
+
+
+@pytest.mark.parametrize("starts_generation", [False, True])
+def test_a_resolution_restores_the_frozen_model_after_a_discarded_rollback(
+    create_fleet, starts_generation
+):
     fleet = create_fleet(6, 1)
     fleet.start_all()
     wait_for_epochs(fleet)
     first = fleet.get_client(0).list_versions()[0]
     frozen = api.set_frozen(fleet.state, True).clusters[0]
     assert first.cluster_id == frozen.cluster_id and first.model_hash != frozen.model_hash
-    assert api.roll_back_cluster(copy_state(fleet), first.cluster_id, first.version)
+    copy = copy_state(fleet)
+    assert api.roll_back_cluster(copy, first.cluster_id, first.version)
+    if starts_generation:
+        with open_operator_state(copy) as state:
+            issue_change(state, partial(PolicyChange, directive=StartGeneration(EPOCH_STRIDE)))
+            state.save_registry()
+        run_device_command(copy, "publish")
     client = start_other_branch(fleet)
+    wait_until(lambda: (client.get_fleet().epoch > EPOCH_STRIDE) == starts_generation)
     wait_until(lambda: client.get_fleet().clusters[0].model_hash == first.model_hash)
     run_device_command(fleet.state, "publish", "--keep", "local")
     wait_until(lambda: client.get_fleet().clusters[0].model_hash == frozen.model_hash)

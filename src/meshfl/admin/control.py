@@ -353,6 +353,8 @@ def _issue_directive(
             raise MeshflError(change.describe_problem())
         if fleet := _wait_for_directive(change, client, directive, deadline - time.monotonic()):
             note_settings(fleet.changed_settings)
+            if fleet.refusal and isinstance(directive, SetSettings):
+                _record_refusal(state_directory, name, fleet)
             check_epoch(fleet)
         elif name:
             report_pending(f"{describe_regions([name])}: {_describe_delay(change)}")
@@ -368,6 +370,16 @@ def _issue_directive(
     loop.check_errors()
     fleets = [fleet for fleet in results if fleet]
     return join_fleets(fleets) if fleets and len(fleets) == len(results) else None
+
+
+def _record_refusal(state_directory: Path, region_name: str, fleet: FleetInfo) -> None:
+    """An epoch keeps only the newest refusal, but `device publish --keep` must know each."""
+    from meshfl.admin.registry import open_operator_state
+
+    # If another command holds the lock, its InputError must not replace the cause of the refusal.
+    with suppress(InputError), open_operator_state(state_directory, region_name) as state:
+        state.registry.refused_changes.append(bytes.fromhex(fleet.applied_change_hash))
+        state.save_registry()
 
 
 def _describe_delay(change: "FleetChange") -> str:

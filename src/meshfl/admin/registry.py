@@ -147,6 +147,8 @@ class Registry(Struct, kw_only=True):
     fleet_node_count: int = 0
     # The number of the newest authority for which a rotation has queued all nodes' certificates.
     certified_authority: int = 0
+    # The chain hashes of the changes at which `meshfl fleet set` has seen a refusal.
+    refused_changes: list[bytes] = []
 
     def get_node(self, number: int) -> NodeRecord:
         record = self.find_node(number)

@@ -4,6 +4,7 @@ import logging
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
+from typing import Any
 
 from msgspec import msgpack
 
@@ -40,6 +41,7 @@ from meshfl.protocol.policy import (
     SetSettings,
     StartGeneration,
     find_first_epoch,
+    names_tried_setting,
 )
 from meshfl.protocol.settings import FleetSettings
 
@@ -83,6 +85,10 @@ def list_kept_directives(
         sequence: linked.directive
         for sequence, linked in linked_directives.items()
         if isinstance(linked.directive, SetSettings | SetFrozen | Rollback | Activate)
+        and not (
+            isinstance(linked.directive, SetSettings)
+            and linked.chain_hash in registry.refused_changes
+        )
     }
     chains = (kept_hashes, *map(list_chain_hashes, other_chains))
     if applied := next((hashes for hashes in chains if applied_hash in hashes), None):
@@ -101,7 +107,8 @@ def list_kept_directives(
     if applied_hash in kept_hashes:
         return pending
     common = [directives[sequence] for sequence in directives if sequence < start]
-    discarded = _list_discarded_directives(state, other_chains)
+    discarded_changes = _list_discarded_changes(state, other_chains)
+    discarded = [change.directive for change in discarded_changes]
     names = {name for item in discarded if isinstance(item, SetSettings) for name, _ in item.values}
     settings = _restore_settings(common, fleet, registry.nodes[0].config.settings, names, pending)
     frozen = {cluster.cluster_id: cluster.frozen for cluster in fleet.clusters}
@@ -110,14 +117,21 @@ def list_kept_directives(
         resumed = _restore_freezes(common, dict.fromkeys(frozen, False))
         return [SetFrozen(False), *settings, *resumed, *pending]
     for item in discarded:
-        if isinstance(item, Rollback) and item.cluster_id not in frozen:
+        if isinstance(item, Rollback) and resolve_cluster_id(item.cluster_id, frozen) not in frozen:
             logger.warning(
                 "warning: the discarded rollback of %s to version %d cannot be reversed, because "
-                "that cluster has ended or has a new identifier; check the model of its successor",
+                "that cluster has ended; check the model of its successor",
                 *(item.cluster_id, item.version),
             )
     known = discarded if applied or branch else None
-    rollbacks = _reverse_rollbacks(_list_original_rollbacks(linked_directives), known, fleet)
+    # A directive that was signed with a resolution may have been passed without effect.
+    executed = [
+        change.directive
+        for change in discarded_changes
+        if change.sequence < fleet.applied_change_count and not change.remaining_count
+    ]
+    kept = _list_original_rollbacks(linked_directives)
+    rollbacks = _reverse_rollbacks(kept, known, fleet, executed)
     return [*settings, *_restore_freezes(common, frozen), *rollbacks, *pending]
 
 
@@ -156,12 +170,12 @@ def repeat_generation(state: OperatorState, other_chains: Sequence[Sequence[byte
         issue_change(state, partial(PolicyChange, directive=StartGeneration(first_epoch)))
 
 
-def _list_discarded_directives(
+def _list_discarded_changes(
     state: OperatorState, chains: Sequence[Sequence[bytes]]
-) -> list[Directive]:
+) -> list[PolicyChange]:
     discarded = {signed for chain in chains for signed in chain} - set(state.registry.changes)
     changes = (open_change(signed, state.authority.verify_signature) for signed in discarded)
-    return [change.directive for change in changes if isinstance(change, PolicyChange)]
+    return [change for change in changes if isinstance(change, PolicyChange)]
 
 
 def merge_settings(directives: Iterable[Directive]) -> dict[str, object]:
@@ -176,7 +190,9 @@ def _restore_settings(
     pending: Sequence[Directive] = (),
 ) -> list[Directive]:
     """A value stays if the `pending` directives end with it, since a horizon ends all chains."""
-    expected = {name: getattr(settings, name, v) for name, v in fleet.changed_settings.items()}
+    expected: dict[str, Any] = {
+        name: getattr(settings, name, value) for name, value in fleet.changed_settings.items()
+    }
     for directive in (item for item in directives if isinstance(item, SetSettings)):
         # The fleet refuses a directive as a whole. A tried setting then has its former value,
         # although the discarded branch has not set it.
@@ -187,10 +203,13 @@ def _restore_settings(
         )
         if not is_refused:
             expected.update(directive.values)
+    # No fleet refuses these, so one that `fleet` lacks follows a fork that was inferred too late.
+    accepted = merge_settings(item for item in directives if not names_tried_setting(item))
+    actual = dict.fromkeys(accepted) | fleet.changed_settings
     values = tuple(
         (name, expected[name])
-        for name, value in fleet.changed_settings.items()
-        if value not in (expected[name], merge_settings(pending).get(name))
+        for name, value in actual.items()
+        if value != expected[name] and (name, value) not in merge_settings(pending).items()
     )
     # A refusal of the tried settings must not affect the others.
     tried_values = tuple(pair for pair in values if pair[0] in TRIED_SETTINGS)
@@ -209,11 +228,15 @@ def _list_original_rollbacks(directives: Mapping[int, LinkedDirective]) -> list[
 
 
 def _reverse_rollbacks(
-    kept: Collection[Directive], discarded: Collection[Directive] | None, fleet: FleetInfo
+    kept: Collection[Directive],
+    discarded: Collection[Directive] | None,
+    fleet: FleetInfo,
+    executed: Collection[Directive] = (),
 ) -> Iterator[Directive]:
     """Roll each cluster back to the version that its first discarded rollback has replaced.
 
-    `discarded` is None if no reached node has the applied branch.
+    `discarded` is None if no reached node has the applied branch. `executed` are those of
+    `discarded` that the epoch has applied. A `kept` rollback that has failed has no range.
     """
     cluster_ids = [cluster.cluster_id for cluster in fleet.clusters]
 
@@ -225,15 +248,25 @@ def _reverse_rollbacks(
     for cluster in fleet.clusters:
         ranges, restored_version = _list_rollback_ranges(cluster), 0
         applied_counts = Counter(version for version, _ in ranges)
-        for version, replaced_version in reversed(ranges):
+        newest = cluster.rollback
+        is_newest_discarded = (
+            newest is not None
+            and newest.state != "failed"
+            and (cluster.cluster_id, newest.version) in count_targets(executed)
+        )
+        for index, (version, replaced_version) in enumerate(reversed(ranges)):
             target = cluster.cluster_id, version
             is_kept = applied_counts[version] <= kept_counts[target]
-            if is_kept or not (discarded is None or target in discarded_counts):
+            is_kept &= not (index == 0 and is_newest_discarded)
+            # A range from before a recovery may be that of `recover --train-from`.
+            is_inferred = discarded is None and replaced_version not in cluster.replaced_cluster_ids
+            if is_kept or not (is_inferred or target in discarded_counts):
                 break
             applied_counts[version] -= 1
             restored_version = replaced_version
         if restored_version:
-            yield Rollback(cluster.cluster_id, restored_version)
+            source_id = cluster.replaced_cluster_ids.get(restored_version, cluster.cluster_id)
+            yield Rollback(source_id, restored_version)
 
 
 def _list_rollback_ranges(cluster: ClusterInfo) -> list[tuple[int, int]]:

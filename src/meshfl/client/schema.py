@@ -229,6 +229,8 @@ class ClusterInfo(Struct, frozen=True):
     group_id: str = ""
     # For each committed rollback, oldest first: its target, and the version that it replaced.
     rollback_ranges: list[tuple[int, int]] = []
+    # By replaced version, the cluster's identifier at the time, if a recovery has changed it since.
+    replaced_cluster_ids: dict[int, str] = {}
 
 
 class ProblemDevice(Struct, frozen=True):

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from meshfl.protocol.policy import LinkedDirective, Rollback, SetFrozen
+from meshfl.protocol.policy import LinkedDirective, Policy, Rollback, SetFrozen, Withdrawal
 from meshfl.protocol.records import get_cluster_number
 
 
@@ -12,6 +12,12 @@ def resolve_cluster_id(cluster_id: str, cluster_ids: Iterable[str]) -> str:
     """Return the one of `cluster_ids` with the number of `cluster_id`, or else `cluster_id`."""
     number = get_cluster_number(cluster_id)
     return next((name for name in cluster_ids if get_cluster_number(name) == number), cluster_id)
+
+
+def select_withdrawals(policy: Policy, cluster_id: str) -> list[Withdrawal]:
+    """Return those of `cluster_id`, also under its former identifiers."""
+    number = get_cluster_number(cluster_id)
+    return [item for item in policy.withdrawals if get_cluster_number(item.cluster_id) == number]
 
 
 def resolve_directive(linked: LinkedDirective, cluster_ids: Iterable[str]) -> LinkedDirective:

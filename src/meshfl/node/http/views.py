@@ -20,6 +20,7 @@ from meshfl.node.accuracy_history import describe_accuracy
 from meshfl.node.assembly import Node
 from meshfl.node.device_status import STOPPED_STATUS
 from meshfl.node.storage.export import describe_version
+from meshfl.protocol.directive_targets import select_withdrawals
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
 from meshfl.protocol.index_sets import decode_indexes
 from meshfl.protocol.records import Version
@@ -172,9 +173,13 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
             group_id=group_id,
             rollback_ranges=[
                 (item.target_version, item.last_version)
-                for item in policy.withdrawals
-                if item.cluster_id == entry.head.cluster_id
+                for item in select_withdrawals(policy, entry.head.cluster_id)
             ],
+            replaced_cluster_ids={
+                item.last_version: item.cluster_id
+                for item in select_withdrawals(policy, entry.head.cluster_id)
+                if item.cluster_id != entry.head.cluster_id
+            },
         )
         for entry, member_count, group_id in zip(
             epoch.record.clusters, member_counts, group_ids, strict=True
