@@ -88,7 +88,7 @@ The network forecasts from the readings divided by the gain, so it needs no trai
 
 It finds a step at 0.6% of 4,000 unchanged origins of the households, and 0.5% of the buildings'. The households' MAE is 0.404 / 0.562 instead of 0.404 / 0.561 (4 leads / a day).
 Those forecasts are worse on average: an independent scan measured a pinball loss of 0.283 instead of 0.266 there, before [the last condition](bugs/forecast-corrections-misapplied.md) was added.
-Over all fleets and kinds of permanent step, the MAE at 4 leads falls from 0.363 to 0.339 after 6 hours, and from 0.244 to 0.236 after 30.
+Over all fleets and kinds of permanent step, the MAE at 4 leads falls from 0.363 to 0.354 after 6 hours, and from 0.244 to 0.239 after 30.
 
 | Variant | Result |
 |---|---|

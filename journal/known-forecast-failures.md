@@ -30,9 +30,9 @@ The method and the episodes are those of [the mixture](deviations-that-end.md#re
 | Pinball loss, unchanged meters | 0.1074 | 0.1074 | 0.108 |
 | A permanent step after 30 hours | 0.1288 | 0.1269 | 0.132 |
 | After 100 hours | 0.1355 | 0.1328 | |
-| False alarms and misses, unchanged meters | 479, 763 | 483, 762 | |
+| False alarms and misses, unchanged meters | 479, 763 | 482, 762 | |
 
-With another seed, the same pinball losses go from 0.1775, 0.1046, 0.1307 and 0.1389 to 0.1775, 0.1046, 0.1284 and 0.1359.
+With another seed, and before the rules were narrowed, the four pinball losses went from 0.1775, 0.1046, 0.1307 and 0.1389 to 0.1775, 0.1046, 0.1284 and 0.1359.
 
 A forecast takes more CPU time. These are the medians of three alternating runs of `benchmarks/forecasting/serving_cost.py` on an idle AMD EPYC, in ms, before [the rules were narrowed](bugs/forecast-corrections-misapplied.md).
 
