@@ -1,6 +1,6 @@
 # Steps of a single household
 
-The [fourth attempt](#a-fourth-attempt-evidence-against-the-devices-own-past) is shipped. The sections before it describe earlier releases.
+The [fourth attempt](#a-fourth-attempt-evidence-against-the-devices-own-past) was removed too, so the bug is open.
 
 **Found by.** `household_steps.py` (an experiment of commit 0472691).
 
@@ -71,7 +71,7 @@ This does not apply to a step that has lasted for a day.
 
 ## A fourth attempt: evidence against the device's own past
 
-`learning/gain_steps.py` is the gain filter again, with the three parts whose lack had removed it:
+`learning/gain_steps.py` of commit b926ab5c is the gain filter again, with the three parts whose lack had removed it:
 
 - An added constant load is a competing hypothesis, and the gain must beat it by 6 nats. Loads with a daily schedule are left to the network, so a higher standby load multiplies nothing.
 - Real readings are correlated, so a likelihood ratio overstates the evidence. It must be twice the highest one of the same gain and length in the device's past.
@@ -98,5 +98,6 @@ Over all fleets and kinds of permanent step, the MAE at 4 leads falls from 0.363
 | The added load only at the gain's onset | 1 of 24 generated households took an added load, with the appliance before it, for a gain of 5.8 |
 | The median of the mixture of both outcomes | It stayed at the step for too long: 2.2 times the next day after two hours. The median is now the gain to the power of its probability |
 
-**Open.** `test_a_single_household_follows_a_step` has exponential noise, and so no base load. Its eight tripled readings give 7 nats on average, and its four readings 4, which is not twice what 20 days show by chance.
-A third of the real households' steps are never found. The network follows those as before.
+**Removed.** It passed 16 of the 18 generated cases, but it recognized a tripled load after two hours in 96% of the tests' households and in 10% of the real ones. With the last condition,
+it still applied at 211 of 33,831 origins of the unchanged households, whose readings include whatever steps they really had. It was worse at 134 of them: their pinball loss rose from 0.267 to 0.276, and the highest
+`upper_kw` exceeded 1.5 times the true peak at 86 instead of 22. At 146 of the buildings' 33,540 origins, the loss rose from 0.051 to 0.054. So the fix cost more on real meters than the bug.

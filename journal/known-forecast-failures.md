@@ -7,7 +7,7 @@
 
 | Cause | Cases | Record |
 |---|---|---|
-| A household's step | 17 | [A gain step](household-steps.md#a-fourth-attempt-evidence-against-the-devices-own-past) |
+| A household's step | 1 of 19 | [A gain step, which was removed again](household-steps.md#a-fourth-attempt-evidence-against-the-devices-own-past) |
 | An idle day | 9 | [Below](#idle-days) |
 | A season after a gap | 4 | [The gap's length](bugs/season-after-a-gap.md) |
 | An added constant load | 3 | [An offset step](bugs/added-constant-load.md#an-offset-step) |
@@ -18,6 +18,8 @@
 The tests and the real meters guided these rules, so neither is independent evidence for them.
 
 ## Results
+
+These figures include the gain step.
 
 The method and the episodes are those of [the mixture](deviations-that-end.md#results), in one run each.
 

@@ -9,13 +9,13 @@
 | A continuous plant's holiday was an offset of -100 kW, and the next day's overload was omitted | An offset is positive, and exceeds the peaks of the earlier weeks |
 | The second run of a new weekly load was removed as an ended offset | The same |
 | A site that is closed on two weekdays was forecast to work on the second | Work does not resume on a weekday that is usually idle |
-| A real household's higher base load multiplied its heater by up to 18 | A step's readings must show the multiplied daily peak |
+| A real household's higher base load multiplied its heater by up to 18 | A further condition did not suffice, and [the rule was removed](../household-steps.md#a-fourth-attempt-evidence-against-the-devices-own-past) |
 | Bursts raised the mean on rest days, after they had stopped, and for single faulty readings | They count by day type, within the newest nine days' limit, and from two readings on |
 | Bursts of working days raised an alarm on a Sunday | The same weekday of the last two weeks must have had one |
 | Five single readings in W, or codes beside one spike, became a load | A start needs a run of several readings, and no code |
 | Two evenings after a long gap removed a solar site's history | A season needs readings at 90% of the times of day |
 | A new sensor's readings of 0 and 5000 kW gave 5000 kW | A lone 0 needs two other readings |
 
-**Cost.** A threefold step of a real household is found within 9 hours in 51% of the cases instead of 55%. A load that is transferred away is left to the network.
+**Cost.** A load that is transferred away is left to the network.
 
 **Test.** `tests/learning/test_forecast_corrections.py`.

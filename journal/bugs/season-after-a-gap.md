@@ -11,7 +11,7 @@ while the newest day exports more than usual, where mixing would hide an overloa
 
 **Rejected.** Omitting the former readings in a brighter season too. From a single day, the network forecast 23 kW for a night of 40 kW.
 
-**Cost.** An overcast first day after two months omits the former readings until a clear day follows.
+**Open.** An overcast first day after two to nine months omits the former readings until a clear day follows.
 
-**Test.** `test_a_low_day_after_the_gap_keeps_the_export_of_a_solar_site`, `test_a_solar_site_is_forecast_in_its_new_season`, `test_only_a_gap_of_months_makes_a_dull_day_a_new_season` and
+**Test.** `test_a_low_day_after_the_gap_keeps_the_export_of_a_solar_site`, `test_a_solar_site_is_forecast_in_its_new_season`, `test_a_dull_day_after_a_gap_keeps_the_export_overload` and
 `test_a_shop_with_a_solar_plant_keeps_its_working_days_in_a_new_season`.

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from meshfl.learning.gain_steps import find_gain_step
 from tests.learning.support import create_buffer, create_workload
 from tests.learning.test_household_steps import generate_households
 from tests.learning.test_transients import compute_forecasts, compute_probabilities
@@ -33,7 +32,8 @@ def test_a_higher_base_load_does_not_multiply_a_scheduled_heater():
     loads = generate_households()
     loads[:, -16:] *= 10
     loads += 8 * (np.arange(loads.shape[1]) % 96 < 8)
-    assert not any(find_gain_step(readings, 96) for readings in np.float32(loads))
+    peaks_kw = [max(forecast.median_kw) for forecast in compute_forecasts(loads, 96)]
+    assert np.median(peaks_kw) < 1.5 * np.median(loads[:, -96:].max(axis=1))
 
 
 def test_a_lone_zero_does_not_lift_the_bound():

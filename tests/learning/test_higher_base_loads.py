@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from meshfl.learning.gain_steps import find_gain_step
 from tests.learning.test_forecast_faults import forecast_histories
 from tests.learning.test_household_steps import generate_households
 
@@ -27,11 +26,3 @@ def test_a_higher_standby_load_does_not_multiply_the_working_load():
     loads[:, int(32.8 * 96) :] += 4
     loads *= random.normal(1, 0.1, shape)
     assert forecast_histories(loads, "local")[:, 0].mean(axis=1).max() < 1.7 * 86
-
-
-@pytest.mark.parametrize("hours", [2, 4, 9])
-def test_a_young_added_load_is_no_factor(hours):
-    loads = generate_households()
-    loads[:, -4 * hours :] += 1
-    loads *= np.random.default_rng(1).normal(1, 0.03, loads.shape)
-    assert not any(find_gain_step(readings, 96) for readings in np.float32(loads))

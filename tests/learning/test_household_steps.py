@@ -66,11 +66,3 @@ def test_a_running_appliance_does_not_multiply_the_others():
     loads = generate_households()
     loads[:, -12:] = [1.2, 1.3] * 6
     assert forecast_histories(loads, "local")[:, :2, -1].max() < 1.35
-
-
-@pytest.mark.parametrize("factor", [3, 0.3, 10])
-def test_a_step_is_still_followed_after_three_days(factor):
-    for hours in (60, 70, 80, 100):
-        loads = generate_households()
-        loads[:, -4 * hours :] *= factor
-        np.testing.assert_allclose(np.median(measure_ratios(loads), axis=0), factor, rtol=0.25)

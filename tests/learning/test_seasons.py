@@ -123,14 +123,14 @@ def test_a_low_day_after_the_gap_keeps_the_export_of_a_solar_site():
     assert compute_export_probability(60, load_factor=0.1) >= 0.1
 
 
-@pytest.mark.parametrize(("resume_day", "is_kept"), [(53, True), (210, False)])
-def test_only_a_gap_of_months_makes_a_dull_day_a_new_season(resume_day, is_kept):
+@pytest.mark.parametrize("resume_day", [53, 95, 390])
+def test_a_dull_day_after_a_gap_keeps_the_export_overload(resume_day):
     days = np.arange((resume_day + 1) * 96) / 96
     loads = 40 - np.where(days < 28, 130, 20) * np.maximum(-np.cos(2 * np.pi * days), 0)
     loads *= np.random.default_rng(0).normal(1, 0.02, len(loads))
     loads[28 * 96 : resume_day * 96] = np.nan
     forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
-    assert (forecast.peak.compute_overload_probability(70) >= 0.1) == is_kept
+    assert forecast.peak.compute_overload_probability(70) >= 0.1
 
 
 def test_a_shop_with_a_solar_plant_keeps_its_working_days_in_a_new_season():

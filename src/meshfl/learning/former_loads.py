@@ -19,6 +19,7 @@ _RANGE_LEVELS = 0.05, 0.95
 _MIN_READING_COUNT = 4
 # A gap that was shortened by this much has lasted for at least two months.
 _SEASON_SECONDS = 6 * 7 * DAY_SECONDS
+_YEAR_SECONDS = 365 * DAY_SECONDS
 # A new season needs readings at this share of the times of day.
 _MIN_SLOT_SHARE = 0.9
 
@@ -45,10 +46,11 @@ def remove_former_season(
 ) -> None:
     """The same for a site that exports, once a day of readings shows another generation.
 
-    `skipped_step_count` is the part of the gap that `values` lacks. After a shorter gap, another
-    generation is more likely that of the weather.
+    `skipped_step_count` is the part of the gap that `values` lacks. After a shorter gap, or one of
+    about a year, another generation is more likely that of the weather.
     """
-    if skipped_step_count * step_seconds < _SEASON_SECONDS:
+    skipped_seconds = skipped_step_count * step_seconds % _YEAR_SECONDS
+    if not _SEASON_SECONDS <= skipped_seconds <= _YEAR_SECONDS - 2 * _SEASON_SECONDS:
         return
     former, resumed = _split_readings(values, run_step_count, is_new)
     day_steps = DAY_SECONDS // step_seconds
