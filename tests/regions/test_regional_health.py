@@ -8,8 +8,10 @@ from meshfl.admin.discovery import connect_fleet
 from meshfl.admin.regional_changes import open_regional_changes
 from meshfl.client.fleet import FleetClient
 from meshfl.node.changes import BorderChange
+from meshfl.node.options import ExitCode
+from tests.operations.test_change_conflicts import copy_state
 from tests.regions.support import TownFleet
-from tests.support.commands import revoke_devices
+from tests.support.commands import revoke_devices, run_command
 from tests.support.running_fleet import get_metric
 from tests.support.waiting import wait_until
 
@@ -82,6 +84,30 @@ def test_a_publication_lists_a_region_with_devices_again(tmp_path):
         assert gateway.get_summary().region_names == ["a"]
         fleet.run_command("device", "publish", "--url", gateway.url)
         assert gateway.get_summary().region_names == ["a", "b"]
+
+
+def test_a_publication_stops_a_region_that_was_down_at_its_revocation(tmp_path):
+    with closing(TownFleet(tmp_path, [3, 3], 2, [((0, 0), (1, 0))])) as fleet:
+        [node] = fleet.list_nodes("b")
+        config, client = fleet.get_entry(node).config, fleet.get_client(node)
+        fleet.start_all()
+        fleet.stop_node(node)
+        revoke_devices(fleet.state, fleet.towns[1], "--force")
+        fleet.start_node(node, config=config)
+        wait_until(client.get_summary)
+        fleet.run_command("device", "publish")
+        assert fleet.processes[node].wait(60) == ExitCode.REVOKED
+
+
+def test_an_outdated_copy_lists_no_revoked_region_again(tmp_path):
+    with closing(TownFleet(tmp_path, [3, 3], 2, [((0, 0), (1, 0))])) as fleet:
+        [node], copy = fleet.list_nodes("a"), copy_state(fleet)
+        fleet.start_node(node)
+        gateway = fleet.get_client(node)
+        wait_until(gateway.get_summary)
+        revoke_devices(fleet.state, fleet.towns[1], "--force")
+        assert "Adopted" in run_command("device", "publish", "--state", copy).output
+        assert gateway.get_summary().region_names == ["a"]
 
 
 def test_a_former_border_peer_is_not_named_for_a_revoked_index_of_this_region(tmp_path):

@@ -32,7 +32,8 @@ def check_issues(simulation, issues):
     for host in simulation.get_hosts().values():
         assert host.counters.device_errors == host.counters.invalid_messages == 0
         for index, spec in host.specs.items():
-            log = host.weather.find_store(index).logs[spec.weather_zone]
+            log = host.weather.find_store(index).logs.get(spec.weather_zone)
+            assert log is not None, f"device {index} has no log of its zone"
             assert [signed.issue for signed in log.decode_issues()] == expected[spec.weather_zone]
 
 
@@ -139,9 +140,7 @@ def test_each_zone_arrives_although_three_gateways_publish_in_quick_succession(
             check_issues(simulation, issues)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=(AssertionError, KeyError), reason="docs/reference/known-issues.md"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
 def test_a_zone_arrives_although_each_region_has_a_later_gateway():
     with start_simulation("lan", 2, region_size=40) as simulation:
         simulation.run_for(4)

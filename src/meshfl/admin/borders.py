@@ -122,18 +122,29 @@ def announce_revoked_regions(changes: RegionalChanges) -> None:
     """Tell each region that can be reached which others have no device left.
 
     The list can shrink, since another copy may have enrolled devices that this one did not know.
+    This copy may lack a revocation too, so it removes only the name of a region that it reaches.
     """
     active_names = [name for name in changes.region_names if any(changes.list_device_ids(name))]
-    revoked_names = [name for name in changes.region_names if name not in active_names]
 
-    def is_outdated(name: str) -> bool:
-        borders = changes.get_registry(name).build_change_log().borders
-        return borders.revoked_regions != revoked_names
+    @cache
+    def is_running(name: str) -> bool:
+        states = RegionLoop([name]).map_regions(changes.open_region)
+        return bool(states and states[name].entries and changes.changes[name].gateways)
 
-    loop = RegionLoop(filter(is_outdated, active_names))
+    def plan_announcement(name: str) -> list[str] | None:
+        """Return the new `revoked_regions` of the region `name`, or None if they are current."""
+        announced_names = changes.get_registry(name).build_change_log().borders.revoked_regions
+        revoked_names = [
+            other
+            for other in changes.region_names
+            if other not in active_names or (other in announced_names and not is_running(other))
+        ]
+        return None if revoked_names == announced_names else revoked_names
+
+    loop = RegionLoop([name for name in active_names if plan_announcement(name) is not None])
     for name, state in loop.map_regions(changes.open_region, is_concurrent=True).items():
-        if changes.changes[name].gateways and is_outdated(name):
-            _issue_border_change(state, BorderChange(0, [], [], revoked_regions=revoked_names))
+        if changes.changes[name].gateways and (names := plan_announcement(name)) is not None:
+            _issue_border_change(state, BorderChange(0, [], [], revoked_regions=names))
 
 
 def list_unaligned_regions(changes: RegionalChanges) -> list[str]:

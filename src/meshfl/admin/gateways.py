@@ -19,7 +19,7 @@ from msgspec import MsgspecError, json
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from meshfl.admin.node_selection import select_nodes
+from meshfl.admin.node_selection import GROUP_SIZE, select_nodes
 from meshfl.admin.registry import OperatorState, OutdatedAuthorityError, read_authorities
 from meshfl.client.enrollments import MAX_QUERY_BYTES, EnrollmentSearch, poll_search
 from meshfl.client.node import CHANGES_PATH, CONFIRMED_CHANGES_PATH, NodeClient, NodeError
@@ -232,7 +232,11 @@ def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gatewa
 
     If `urls` has none, return one that a node of another region reaches.
     """
-    urls = urls or [entry.api_url for entry in state.entries]
+    # The nodes of a wholly revoked region keep running until one of them gets that revocation.
+    # Usually all have exited, so only GROUP_SIZE of them are tried.
+    records = state.registry.nodes
+    entries = state.entries or [r.entry for r in records[:: math.ceil(len(records) / GROUP_SIZE)]]
+    urls = urls or [entry.api_url for entry in entries]
     history = read_authorities(state.state_directory)[0].history
     authority_hash, *successor_hashes = map(hash_certificate, history.certificates)
     region, foreign_urls, credentials = state.registry.region.name, {}, _read_credentials(state)
