@@ -30,7 +30,7 @@ async def test_a_late_resend_undoes_no_correction(tmp_path, loads_kw, has_restar
         await node.post_readings(1, [FIRST_TIMESTAMP], [loads_kw[sequence - 1]], sequence=sequence)
 
     async def resend_load(node):
-        with pytest.raises(OutdatedPostError, match="correction with number 2"):
+        with pytest.raises(OutdatedPostError, match="correction up to number 2"):
             await post_load(node, 1)
         expected_kw = [load_kw for load_kw in (1, loads_kw[1]) if not math.isnan(load_kw)]
         assert node.log.read_readings(1)["load_kw"].tolist() == expected_kw
@@ -54,7 +54,7 @@ async def test_a_resent_first_null_undoes_no_correction_after_a_restart(tmp_path
         await node.post_readings(1, [FIRST_TIMESTAMP], [math.nan], sequence=2)
     async with ReadingNode(tmp_path / "store") as node:
         await node.post_readings(1, [FIRST_TIMESTAMP], [5], sequence=3)
-        with pytest.raises(OutdatedPostError, match="correction with number 3"):
+        with pytest.raises(OutdatedPostError, match="correction up to number 3"):
             await node.post_readings(1, [FIRST_TIMESTAMP], [math.nan], sequence=2)
 
 
@@ -104,6 +104,21 @@ async def test_a_delayed_repetition_undoes_no_correction(tmp_path, stored_sequen
         await post_load([5], sequence=6)
         with pytest.raises(OutdatedPostError):
             await post_load([500], sequence=4)
+
+
+@pytest.mark.parametrize("offset_seconds", [0, 900])
+@run_async
+async def test_a_refused_first_attempt_exempts_no_stored_one(tmp_path, offset_seconds):
+    async with ReadingNode(tmp_path / "store") as node:
+        for sequence in 10, 25:
+            await node.post_readings(1, [FIRST_TIMESTAMP], [1], sequence=sequence)
+        post_load = partial(node.post_readings, 1, [FIRST_TIMESTAMP + offset_seconds])
+        await post_load([400], sequence=30)
+        with pytest.raises(OutdatedPostError):
+            await post_load([400], sequence=20)
+        await post_load([5], sequence=40)
+        with pytest.raises(OutdatedPostError):
+            await post_load([400], sequence=30)
 
 
 @run_async

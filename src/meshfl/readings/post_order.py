@@ -21,7 +21,7 @@ MAX_REFUSAL_COUNT = 4096
 class OutdatedPostError(MeshflError):
     def __init__(self, sequence: int, min_sequence: int) -> None:
         super().__init__(
-            f"the post has sequence number {sequence}, and could undo the correction with number "
+            f"the post has sequence number {sequence}, and could undo a correction up to number "
             f"{min_sequence}; nothing was stored; if it is current, send it with a higher number"
         )
         self.min_sequence = min_sequence
@@ -35,7 +35,9 @@ class PostOrder:
         self._log, self._get_newest_us = log, get_newest_us
         # By device, a bound on the timestamps that it has posted, including withdrawn ones.
         self._newest_us: dict[int, int] = {}
-        # By the hash of its entries, the number that a refused post needs until it is stored.
+        # By device, the highest number of an admitted post.
+        self._max_sequences: dict[int, int] = {}
+        # By the hash of its entries, the number that a refused post must exceed until it is stored.
         self._refusals: dict[bytes, int] = {}
 
     def admit_post(self, entries: Entries, sequence: int | None) -> dict[bytes, bytes]:
@@ -44,8 +46,7 @@ class PostOrder:
         ranges = [
             (device, *_find_time_range(records)) for device, records in split_entries(entries)
         ]
-        min_sequence = max(log.get_correction_sequence(device) for device, _, _ in ranges)
-        self._check_sequence(entries, min_sequence if sequence is None else sequence, min_sequence)
+        self._check_sequence(entries, sequence, [device for device, _, _ in ranges])
         rows: dict[bytes, bytes] = {}
         # The log keeps no timestamp of a null, so only its number tells of it after a restart.
         withdrawing_devices = set(entries["device"][np.isnan(entries["load_kw"])].tolist())
@@ -60,19 +61,28 @@ class PostOrder:
             if sequence and is_correction and sequence >= log.get_correction_sequence(device):
                 rows |= log.record_correction_sequence(device, sequence)
             self._newest_us[device] = max(newest_us, last_us)
+            if sequence and sequence > self._max_sequences.get(device, 0):
+                self._max_sequences[device] = sequence
         return rows
 
-    def _check_sequence(self, entries: Entries, sequence: int, min_sequence: int) -> None:
-        refusals = self._refusals
+    def _check_sequence(self, entries: Entries, sequence: int | None, devices: list[int]) -> None:
+        refusals, min_sequence = (
+            self._refusals,
+            max(map(self._log.get_correction_sequence, devices)),
+        )
+        sequence = min_sequence if sequence is None else sequence
         if sequence >= min_sequence and not refusals:
             return
         key = hashlib.sha256(entries.data).digest()
-        if sequence < refusals.setdefault(key, min_sequence):
+        if sequence < min_sequence and sequence <= refusals.get(key, sequence):
+            # No copy that was stored before this refusal has a higher number than the stated one.
+            stated = max(min_sequence, *(self._max_sequences.get(device, 0) for device in devices))
+            refusals.setdefault(key, stated)
             if len(refusals) > MAX_REFUSAL_COUNT:
                 del refusals[next(iter(refusals))]
-            raise OutdatedPostError(sequence, min_sequence)
+            raise OutdatedPostError(sequence, stated)
         # The sender may now correct these entries, so no other copy of them is exempt.
-        del refusals[key]
+        refusals.pop(key, None)
 
 
 def _find_time_range(records: bytes) -> tuple[int, int]:
