@@ -30,12 +30,7 @@ class SlowRunner:
                 future.set_result(result)
 
 
-@pytest.mark.parametrize(
-    ("slow_node_count", "min_round_count"), [(3, 2), (1, 8)], ids=["all-nodes", "one-node"]
-)
-def test_a_round_awaits_queued_batches_only_if_it_lacks_updates(
-    monkeypatch, slow_node_count, min_round_count
-):
+def record_queues(monkeypatch):
     queues, initialize_queue = [], JobQueue.__init__
 
     def record_queue(queue, *arguments):
@@ -43,6 +38,16 @@ def test_a_round_awaits_queued_batches_only_if_it_lacks_updates(
         queues.append(queue)
 
     monkeypatch.setattr(JobQueue, "__init__", record_queue)
+    return queues
+
+
+@pytest.mark.parametrize(
+    ("slow_node_count", "min_round_count"), [(3, 2), (1, 8)], ids=["all-nodes", "one-node"]
+)
+def test_a_round_awaits_queued_batches_only_if_it_lacks_updates(
+    monkeypatch, slow_node_count, min_round_count
+):
+    queues = record_queues(monkeypatch)
     fleet = LightFleet(3 * NODE_DEVICE_COUNT, 3, 1)
     with create_simulation(fleet, {"model": "custom:Model"}) as simulation:
         run_to_round(simulation, 5)
@@ -57,3 +62,20 @@ def test_a_round_awaits_queued_batches_only_if_it_lacks_updates(
         runner.run_for(CALL_SECONDS)
         run_rounds(simulation, 2)
     check_promises(simulation)
+
+
+def test_rounds_stop_waiting_once_the_quick_nodes_suffice(monkeypatch):
+    queues = record_queues(monkeypatch)
+    fleet = LightFleet(3 * NODE_DEVICE_COUNT, 3, 1)
+    with create_simulation(fleet, {"model": "custom:Model"}) as simulation:
+        run_to_round(simulation, 5)
+        runner = SlowRunner(simulation)
+        for queue in queues:
+            queue._runner, queue.workload.batch_size = runner, NODE_DEVICE_COUNT // BATCH_COUNT
+        runner.run_for(4 * CALL_SECONDS)
+        for queue in queues[1:]:
+            queue._runner = None
+        runner.run_for(BATCH_COUNT * CALL_SECONDS)
+        first_round = max(get_rounds(simulation).values())
+        runner.run_for(3 * BATCH_COUNT * CALL_SECONDS)
+        assert min(get_rounds(simulation).values()) >= first_round + 8

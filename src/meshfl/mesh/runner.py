@@ -13,6 +13,7 @@ from enum import StrEnum
 from functools import partial
 
 from meshfl.consensus.quorum import NO_DEVICES, count_votes
+from meshfl.mesh.job_wait import JobWait
 from meshfl.mesh.late_subtrees import FORWARDED_LATE_RATIO
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.tree import Tree
@@ -105,8 +106,7 @@ class WaveRunner:
         self._is_flushed = self._has_abandoned_writes = False
         # The hash of the head whose next record's waves wait for writes.
         self._slow_head_hash: bytes | None = None
-        # Whether a round has lacked the updates of a slow custom model; see Flush.awaits_writes.
-        self.awaits_jobs = False
+        self.job_wait = JobWait()
         self._on_answer: Callable[[Answer], None] | None = None
         self._is_decided: Callable[[], bool] | None = None
         # The duration of the newest census, and that of all waves.
@@ -181,7 +181,7 @@ class WaveRunner:
 
     def _send_flush(self, *, is_probe: bool) -> None:
         self._has_abandoned_writes = True
-        awaits_writes = self.awaits_jobs or self.get_head().hash == self._slow_head_hash
+        awaits_writes = self.job_wait.is_active or self.get_head().hash == self._slow_head_hash
         self._waves.flush_wave(Flush(self._waves.wave_id, is_probe, awaits_writes))
 
     def is_flushed(self) -> bool:
