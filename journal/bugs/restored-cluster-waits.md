@@ -16,3 +16,6 @@ A device causes at most two rounds until it is counted: one confirms it, and it 
 **Rejected.** Without the one repeat that any request gets, it sends 18.6 kB, but 2 of the 8 seeds miss a save.
 
 **Tests.** `test_a_cluster_that_one_device_restores_does_not_wait_for_the_regular_round` and the next one in `tests/rounds/test_early_rounds.py`.
+
+**Open.** A second test cut two members off for 50 s. They stay in the tree, so they wake no root, and no census finds them. No fix was tried.
+`test_a_cluster_whose_members_return_from_a_cut_does_not_wait_for_the_regular_round` is an expected failure.

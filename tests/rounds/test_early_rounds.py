@@ -227,3 +227,26 @@ def test_a_member_that_answers_only_censuses_causes_two_rounds():
         assert not missing_members.take_restoration(BitMap(range(10)))
         results.append(missing_members.take_restoration(BitMap(range(11))))
     assert results == [True, True, False, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_cluster_whose_members_return_from_a_cut_does_not_wait_for_the_regular_round():
+    fleet = LightFleet(20, 20, 2, round_interval_seconds=900)
+    with start_simulation(fleet, "wisun-150") as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        cluster_id, members = find_smallest_cluster(simulation)
+        others = sorted(set(members) - set(list_roots(simulation)))
+        isolated = others[: len(members) - count_required_members(len(members)) + 1]
+        cut_off_nodes(simulation, set(simulation.plan.placement.device_nodes[isolated].tolist()))
+        # These early rounds end before the isolated devices expect a round, and so leave the tree.
+        other = min(set(range(20)) - set(members) - set(list_roots(simulation)))
+        for _ in range(2):
+            restart_node(simulation, int(simulation.plan.placement.device_nodes[other]))
+            simulation.run_for(20)
+        simulation.run_for(40)
+        if not lacks_majority(entry := get_cluster_entry(simulation, cluster_id)):
+            pytest.fail("the cut has not paused the cluster")
+        simulation.apply_action(SetCuts(frozenset()))
+        simulation.run_for(450)
+        assert get_cluster_entry(simulation, cluster_id).head.version > entry.head.version
