@@ -12,4 +12,4 @@
 
 **Test.** `test_a_relay_with_a_full_disk_searches_for_an_absent_neighbor` in `tests/mesh/test_contact.py`.
 
-**Remains.** A device that a search has just found is listed too, so it does not search for the next one. In a line of 15 orphans of one relay, the last were 2 rounds behind. That run had real nodes. One simulated line of 40 was at most 1 round behind, so a breach of the bound of 3 is not shown.
+**Related.** [A line of orphaned subtrees rejoined one by one](orphaned-subtrees-rejoin-serially.md).

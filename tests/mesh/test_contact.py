@@ -10,6 +10,7 @@ from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.repair import Repair
 from meshfl.node.neighbor_contact import list_new_links
 from meshfl.protocol.history import WaveEnd
+from meshfl.protocol.mesh_messages import MissedWave
 from meshfl.protocol.policy import SetSettings
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.simulator.simulation import Simulation
@@ -454,3 +455,48 @@ def test_a_relay_with_a_full_disk_searches_for_an_absent_neighbor():
             simulation.run_for(60)
         statuses = simulation.get_statuses()
         assert statuses[leaf].serving.round >= statuses[root].serving.round - 1 >= 6
+
+
+@pytest.mark.parametrize("child_count", [35, 70])
+def test_a_line_of_subtrees_whose_relay_has_died_follows_early_rounds(child_count):
+    """Only the first device of the line has a link to the rest of the mesh."""
+    line = range(9, 9 + child_count)
+    links = [*combinations(range(5), 2), (0, 5), (1, 5), *pairwise([0, 7, 8, *line])]
+    links += [(6, index) for index in (*range(5), *line)]
+    # These leaves keep the quorum on the root's side.
+    leaves = range(line.stop, 2 * line.stop + 2)
+    links += [((index + offset) % 5, index) for index in leaves for offset in (0, 1)]
+    with create_simulation(links) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(5)
+        specs = (host.specs[index] for index, host in get_device_hosts(simulation).items())
+        relay = max(specs, key=lambda spec: len(spec.neighbors)).index
+        assert relay not in list_roots(simulation)
+        assert len(get_device(simulation, relay).waves.children) >= 5
+        set_running(simulation, relay, False)
+        for _ in range(5):
+            run_early_round(simulation)
+            simulation.run_for(20)
+            rounds = list_served_rounds(simulation)
+            assert max(rounds) - min(rounds) <= 3
+        assert rounds == {8}
+
+
+@pytest.mark.parametrize(("missed_epoch_count", "expected_count"), [(0, 1), (1, 4), (2, 7)])
+def test_a_missed_wave_is_reported_to_more_neighbors_with_each_missed_epoch(
+    monkeypatch, missed_epoch_count, expected_count
+):
+    """A beacon can overtake a wave, and each further neighbor costs a handshake."""
+    with create_simulation(list(combinations(range(8), 2))) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        devices = (get_device(simulation, index) for index in range(8))
+        leaf = next(device for device in devices if not device.waves.children)
+        position, multicast = leaf.waves.position, Mock()
+        head_epoch = simulation.get_statuses()[leaf.port.index].epoch + missed_epoch_count
+        missed = MissedWave(position.tree_id, leaf.waves.sequence + 1, head_epoch)
+        monkeypatch.setattr(type(leaf.port), "multicast", multicast)
+        for _ in range(2):
+            leaf.tree.handle_missed_wave(missed)
+        [targets] = [call.args[0] for call in multicast.mock_calls if call.args[1] == missed]
+        assert position.parent in targets and len(targets) == expected_count
