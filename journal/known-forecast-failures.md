@@ -10,7 +10,7 @@
 | A household's step | 1 of 19 | [A gain step, which was removed again](household-steps.md#a-fourth-attempt-evidence-against-the-devices-own-past) |
 | An idle day | 9 | [Below](#idle-days) |
 | A season after a gap | 4 | [The gap's length](bugs/season-after-a-gap.md) |
-| An added constant load | 3 | [An offset step](bugs/added-constant-load.md#an-offset-step) |
+| An added constant load | 0 of 3 | [An offset step, which was removed again](bugs/added-constant-load.md#an-offset-step) |
 | A lone fault | 3 | [The filter](bugs/lone-newest-fault-followed.md) |
 | A change of the noise | 2 | [A floor of the interval](bugs/interval-narrower-than-the-noise.md) |
 | Rare bursts | 1 | [A floor of the mean](bugs/rare-bursts-lack-their-energy.md) |
@@ -19,7 +19,7 @@ The tests and the real meters guided these rules, so neither is independent evid
 
 ## Results
 
-These figures include the gain step.
+These figures include the two kinds of step that were removed later.
 
 The method and the episodes are those of [the mixture](deviations-that-end.md#results), in one run each.
 

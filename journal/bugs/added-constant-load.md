@@ -1,4 +1,4 @@
-# An added constant load is forecast as a factor
+# An added constant load is forecast as a factor (open)
 
 **Found by.** An independent test of forecasts, with `added_constant_load_forecast_as_multiple`.
 
@@ -42,3 +42,6 @@ On 150 generated offices each, with origins at a switch, the forecasts that were
 An error limit that was relative to the offset alone also accepted a large noisy load and a cold spell, and raised the pinball loss after 100 hours from 0.1328 to 0.1344. It is now relative to the site's range too.
 
 **Test.** `test_a_small_added_load_stays_on_its_first_evening`, `test_the_schedule_continues_on_top_of_an_added_load` and `test_an_office_keeps_its_schedule_after_a_weekend_transfer`.
+
+**Removed.** That rule is in commit b926ab5c. It applied to none of 62,396 forecasts of the real meters, and two independent tests found three ordinary loads whose overload it hid.
+The last was a new load from Monday to Friday, which it took for an ended transfer on Sunday: the probability fell from 1.0 to 0. That is worse than the bug, which is open.

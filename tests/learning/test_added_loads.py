@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from meshfl.learning.offset_steps import find_offset_step
 from tests.learning.test_coarse_meters import post_loads
 from tests.learning.test_forecast_faults import forecast_histories
 from tests.learning.test_scheduled_loads import generate_schedule
@@ -63,11 +62,3 @@ def test_a_small_transfer_on_the_second_saturday_is_followed():
     loads = generate_office(96)[: 13 * 96 + 72]
     loads[int(12.7 * 96) :] += 40
     np.testing.assert_allclose(forecast_histories([loads], "local")[:, 0], 60, rtol=0.2)
-
-
-def test_a_lone_low_reading_does_not_end_an_added_load():
-    loads = generate_office(96)[: 30 * 96 + 48]
-    loads[28 * 96 + 20 :] += 150
-    loads[-1] = 100
-    assert find_offset_step(np.float32(loads[:-1]), 96).stop == len(loads) - 1
-    assert find_offset_step(np.float32(loads), 96) is None

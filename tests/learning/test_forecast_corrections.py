@@ -33,7 +33,7 @@ def test_a_higher_base_load_does_not_multiply_a_scheduled_heater():
     loads[:, -16:] *= 10
     loads += 8 * (np.arange(loads.shape[1]) % 96 < 8)
     peaks_kw = [max(forecast.median_kw) for forecast in compute_forecasts(loads, 96)]
-    assert np.median(peaks_kw) < 1.5 * np.median(loads[:, -96:].max(axis=1))
+    assert (peaks_kw < 1.5 * loads[:, -96:].max(axis=1)).all()
 
 
 def test_a_lone_zero_does_not_lift_the_bound():
@@ -64,3 +64,42 @@ def test_single_faulty_readings_on_many_days_are_no_load(fault_kw):
     forecast = create_workload(create_buffer([loads]), horizon=96).compute_forecast(0, None)
     assert np.mean(forecast.load_kw) == pytest.approx(5, rel=0.1)
     assert forecast.peak.compute_overload_probability(50) == 0
+
+
+def test_a_new_load_of_five_weekdays_recurs_on_monday():
+    loads = (DAILY_KW + 100 * ((DAYS >= 28) & (DAYS < 33)))[: 34 * 96 + 88]
+    assert compute_probabilities([loads], 96, 150)[0] > 0.5
+
+
+@pytest.mark.parametrize(
+    ("idle_days", "origin_step"),
+    [([21, 22, 28, 29, 35], 35 * 96 + 88), ([35, 36], 36 * 96 + 38)],
+    ids=["closed since two weeks", "second idle morning"],
+)
+def test_work_does_not_resume_against_newer_readings(idle_days, origin_step):
+    is_working = (DAYS % 7 < 5) & ~np.isin(DAYS, idle_days) & (HOURS >= 8) & (HOURS < 18)
+    (forecast,) = compute_forecasts([np.where(is_working, 100.0, 20)[:origin_step]], 96)
+    noon_lead = 36 * 96 + 48 - origin_step
+    assert forecast.load_kw[noon_lead] < 45
+
+
+@pytest.mark.parametrize(
+    ("is_running", "holidays", "day_count", "is_expected"),
+    [
+        (DAYS >= 0, "", 39, True),
+        (DAYS < 35, "", 39, False),
+        (~np.isin(DAYS % 7, [0, 6]), "", 35, False),
+        # Easter Monday is day 14.
+        (DAYS % 7 < 5, "DE", 14, False),
+    ],
+    ids=["running", "stopped", "closed on Mondays", "listed holiday"],
+)
+def test_bursts_count_only_on_days_that_have_them(is_running, holidays, day_count, is_expected):
+    random = np.random.default_rng(0)
+    start_hours = (random.integers(32, 68, 40) / 4).repeat(96)
+    is_burst = is_running & (start_hours <= HOURS) & (start_hours + 1 > HOURS)
+    loads = (np.where(is_burst, 50, 1) * random.normal(1, 0.01, len(DAYS)))[: day_count * 96]
+    workload = create_workload(create_buffer([loads]), horizon=96, holidays=holidays)
+    forecast = workload.compute_forecast(0, None)
+    assert (np.mean(forecast.load_kw) > 1.5) == is_expected
+    assert (forecast.peak.compute_overload_probability(40) > 0.3) == is_expected

@@ -123,7 +123,7 @@ def test_a_low_day_after_the_gap_keeps_the_export_of_a_solar_site():
     assert compute_export_probability(60, load_factor=0.1) >= 0.1
 
 
-@pytest.mark.parametrize("resume_day", [53, 95, 390])
+@pytest.mark.parametrize("resume_day", [53, 95, 210, 390])
 def test_a_dull_day_after_a_gap_keeps_the_export_overload(resume_day):
     days = np.arange((resume_day + 1) * 96) / 96
     loads = 40 - np.where(days < 28, 130, 20) * np.maximum(-np.cos(2 * np.pi * days), 0)

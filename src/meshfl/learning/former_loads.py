@@ -17,8 +17,8 @@ from meshfl.readings.series import DAY_SECONDS
 _RANGE_LEVELS = 0.05, 0.95
 # Fewer readings can be those of an incomplete interval, or of a meter that is starting.
 _MIN_READING_COUNT = 4
-# A gap that was shortened by this much has lasted for at least two months.
-_SEASON_SECONDS = 6 * 7 * DAY_SECONDS
+# A gap that was shortened by this much has lasted for at least four months.
+_SEASON_SECONDS = 15 * 7 * DAY_SECONDS
 _YEAR_SECONDS = 365 * DAY_SECONDS
 # A new season needs readings at this share of the times of day.
 _MIN_SLOT_SHARE = 0.9
@@ -50,7 +50,7 @@ def remove_former_season(
     about a year, another generation is more likely that of the weather.
     """
     skipped_seconds = skipped_step_count * step_seconds % _YEAR_SECONDS
-    if not _SEASON_SECONDS <= skipped_seconds <= _YEAR_SECONDS - 2 * _SEASON_SECONDS:
+    if not _SEASON_SECONDS <= skipped_seconds <= _YEAR_SECONDS - _SEASON_SECONDS:
         return
     former, resumed = _split_readings(values, run_step_count, is_new)
     day_steps = DAY_SECONDS // step_seconds

@@ -17,6 +17,8 @@ _MIN_ERROR_COUNT = 9
 _MIN_BURST_RATIO = 10
 # The bursts of this many of the newest days count.
 _BURST_DAY_COUNT = 14
+# A forecast whose mean has less of their energy is one for a day without bursts.
+_MIN_EXPECTED_SHARE = 0.5
 
 
 def measure_past_rises(readings: Floats, horizon: int, slot_count: int) -> Floats:
@@ -48,12 +50,13 @@ def measure_past_rises(readings: Floats, horizon: int, slot_count: int) -> Float
     return np.where(error_counts >= _MIN_ERROR_COUNT, rises, np.nan).astype(np.float32)
 
 
-def include_bursts(extremes: Floats, readings: Floats, horizon: int, slot_count: int) -> None:
+def include_bursts(extremes: Floats, readings: Floats, skews: Floats, slot_count: int) -> None:
     """Edit `extremes`, [peak or negated trough, device, path], for bursts at varying times.
 
     At least as many paths then have a burst as past days had one in the hours of the horizon.
+    `skews`, [device, lead], is the mean less the median, which shows whether any are expected.
     """
-    day_count = min(readings.shape[1] // slot_count, _BURST_DAY_COUNT)
+    horizon, day_count = skews.shape[1], min(readings.shape[1] // slot_count, _BURST_DAY_COUNT)
     if not day_count:
         return
     recent = readings[:, -day_count * slot_count :]
@@ -64,11 +67,10 @@ def include_bursts(extremes: Floats, readings: Floats, horizon: int, slot_count:
         if is_scheduled(*arguments) or not is_frequent(recent[row], *arguments):
             continue
         days = (recent[row] * is_burst[row]).reshape(day_count, slot_count)
-        # The site can rest on this weekday.
-        if day_count >= 7 and not (np.abs(days[-7::-7]) > 0).any():
-            continue
         days = days[:, :horizon]
         if not len(days := days[np.isfinite(days).any(1)]):
+            continue
+        if abs(skews[row].mean()) < _MIN_EXPECTED_SHARE * abs(np.nanmean(days)):
             continue
         ranks = np.arange(extremes.shape[2]) * len(days) // extremes.shape[2]
         for paths, loads in zip(extremes[:, row], (days, -days), strict=True):

@@ -10,6 +10,7 @@ import numpy as np
 
 from meshfl.learning.analog.experts import Regressions
 from meshfl.learning.analog.history import History, take_columns
+from meshfl.learning.analog.idle_days import Mask
 from meshfl.learning.analog.levels import divide_sizes
 from meshfl.learning.analog.reductions import (
     compute_mean,
@@ -28,6 +29,8 @@ _MIN_BURST_RANGES = 3
 # under half of the blocks add nothing. They must occur in this many blocks, and the mean of this
 # many newest blocks limits them likewise.
 _MAX_BLOCK_RATIO, _BLOCK_DAYS, _MIN_BLOCK_COUNT = 2, 3, 3
+# A run of days without a burst that is less likely than this shows that they have stopped.
+_MIN_IDLE_PROBABILITY = 0.02
 # The noise is measured on this many of the newest steps, or on a day.
 _NOISE_STEPS = 168
 # It counts as normal up to this ratio of its 95% quantile to its median, whose ideal is 2.9.
@@ -118,7 +121,29 @@ def _estimate_burst_loads(
     weights *= np.where(
         take_columns(windows.is_rest_day, stop - 1 + leads), rest_loads, working_loads
     )
+    weights *= _expects_bursts(is_burst, residuals == residuals, leads, windows)
     return fill_missing(weights * np.minimum(limits / compute_mean(bursts), 1)[:, None])
+
+
+def _expects_bursts(is_burst: Mask, is_reading: Mask, leads: Indexes, windows: Windows) -> Mask:
+    """Return [row, lead]: False after too many days without a burst, lately or on that weekday."""
+    day_steps, row_count = windows.day_steps, len(is_burst)
+    slots = windows.local_origins[:, None] % day_steps
+    lead_days = (slots + leads) // day_steps
+    days = (np.arange(is_burst.shape[1])[::-1] + day_steps - 1 - slots) // day_steps
+    # [row, calendar day], from the origin's backward. That day counts only with a burst.
+    has_burst, is_known = np.zeros((2, row_count, days.max() + 1), np.bool_)
+    for has_any, mask in (has_burst, is_burst), (is_known, is_reading & (days > 0) | is_burst):
+        has_any[mask.nonzero()[0], days[mask]] = True
+    idle_shares = 1 - has_burst.sum(1, keepdims=True) / (is_known.sum(1, keepdims=True) + 1)
+    newest_counts = (is_known & (has_burst.cumsum(1) == 0)).sum(1, keepdims=True)
+    # [row, lead, calendar day]
+    is_same_weekday = (np.arange(is_known.shape[1]) + lead_days[..., None]) % 7 == 0
+    weekday_counts = (is_same_weekday & is_known[:, None]).sum(2)
+    weekday_counts *= ~(is_same_weekday & has_burst[:, None]).any(2)
+    return np.asarray(
+        idle_shares ** np.maximum(newest_counts, weekday_counts) > _MIN_IDLE_PROBABILITY
+    )
 
 
 def _estimate_noise_widths(values: Floats, day_steps: int) -> Floats:

@@ -53,6 +53,8 @@ class _Days(NamedTuple):
     idle_loads: Floats
     # [row, 1]: the rest days have the working profile, so the idle profile is the base load.
     works_daily: Mask
+    # [row, 1]: the origin's working day is not known yet, but its first working hours were idle.
+    starts_idle: Mask
 
 
 def infer_schedule(history: History, leads: Indexes) -> Schedule:
@@ -81,6 +83,10 @@ def infer_schedule(history: History, leads: Indexes) -> Schedule:
     # The site can be closed on that weekday of every week.
     idle_counts = (is_same_weekday & days.is_idle[:, None])[..., :-1].sum(2)
     is_resuming &= 2 * idle_counts <= is_same_weekday[..., :-1].sum(2)
+    # Or it has been since last week.
+    is_week_ago = indexes[::-1] + lead_days[..., None] == 7
+    is_resuming &= ~(is_week_ago & days.is_idle[:, None]).any(2)
+    is_resuming &= ~days.starts_idle
     is_day_off = is_rest_lead & is_working_hour & days.works_daily
     is_day_off &= is_same_weekday[..., :-1].sum(2) == 1
     is_day_off &= (days.is_idle[:, None] >= is_same_weekday).all(2)
@@ -117,13 +123,16 @@ def _classify_days(history: History) -> _Days:
     distances = np.maximum(distances, compute_mean(idle_distances))
     # The lowest load of a site that generates is no base load.
     is_known = (is_working_reading.sum(2) >= min_slot_count) & ~(idle < 0).any(2)
+    is_near_idle = distances < _MAX_IDLE_SHARE * mean_contrasts
+    has_started = (is_working_reading.sum(2) > 1) & ~is_known & ~is_rest_day
     return _Days(
         is_rest_day,
         is_known,
-        is_known & (distances < _MAX_IDLE_SHARE * mean_contrasts),
+        is_known & is_near_idle,
         is_known & (excess > _MIN_WORKED_SHARE * mean_contrasts),
         is_working_slot[:, 0],
         (contrasts < _MAX_IDLE_SHARE * working)[:, 0],
         idle[:, 0],
         works_daily,
+        (has_started & is_near_idle)[:, -1:],
     )

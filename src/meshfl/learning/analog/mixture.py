@@ -97,7 +97,7 @@ def mix_alternatives(loads: Floats, inputs: Inputs) -> None:
     means = np.vecdot(components, _SWANSON_WEIGHTS)
     means[:, 0] = loads[rows, leads, MEAN]
     loads[rows, leads, MEAN] = np.vecdot(weights, means)
-    loads[rows, leads, MEDIAN:] = compute_mixture_quantiles(components, weights)
+    loads[rows, leads, MEDIAN:] = _compute_mixture_quantiles(components, weights)
 
 
 def _weigh_alternatives(
@@ -189,7 +189,7 @@ def _measure_separations(components: Floats) -> Floats:
     return np.asarray(distances / (widths + MIN_WIDTH))
 
 
-def compute_mixture_quantiles(components: Floats, weights: Floats) -> Floats:
+def _compute_mixture_quantiles(components: Floats, weights: Floats) -> Floats:
     """Return [forecast, median or lower or upper]. `weights` is [forecast, component]."""
     medians, lowers, uppers = move_last_axis(components)[..., None]
     rises, falls = uppers - medians, medians - lowers
