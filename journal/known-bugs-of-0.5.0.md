@@ -53,7 +53,7 @@ Each linked record names its test. *Open* means a strict expected failure and a 
 
 | | Bug | Outcome |
 |---|---|---|
-| KB36 to KB41 | 49 expected failures | [About half are fixed](known-forecast-failures.md). [A household's steps](household-steps.md) and young sensors are open |
+| KB36 to KB41 | 49 expected failures | [Under half are fixed](known-forecast-failures.md). [A household's steps](household-steps.md), added loads and young sensors are open |
 | KB42 | Wrong weather, and zeros on a first weekend | [Open](bugs/placeholders-in-training.md) |
 | KB43, KB51 | The calibration of overloads and totals on real meters | Missed targets, with their figures in the [benchmarks](../docs/reference/benchmarks.md#forecasts). No test |
 | KB44 | An irreproducible calibration | [Fixed](bugs/calibration-lottery.md) |

@@ -10,3 +10,5 @@ A node neither polls nor lists those regions. `device publish` also takes a regi
 **Cost.** One small change per region, and such a revocation contacts all regions. Nodes of 0.5.0 ignore the field.
 
 **Test.** `test_a_wholly_revoked_region_is_not_unreachable` and `test_the_revocation_of_a_running_region_ends_its_polls_in_all_others`.
+
+**Open.** An outdated copy that revokes all devices that it knows hides a running region (`test_an_outdated_copy_hides_no_region_that_has_other_devices`). Release 0.5.0 hid none.

@@ -3,6 +3,8 @@
 import socket
 from contextlib import closing, suppress
 
+import pytest
+
 from meshfl.admin.change_signing import issue_change
 from meshfl.admin.discovery import connect_fleet
 from meshfl.admin.regional_changes import open_regional_changes
@@ -108,6 +110,18 @@ def test_an_outdated_copy_lists_no_revoked_region_again(tmp_path):
         revoke_devices(fleet.state, fleet.towns[1], "--force")
         assert "Adopted" in run_command("device", "publish", "--state", copy).output
         assert gateway.get_summary().region_names == ["a"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_an_outdated_copy_hides_no_region_that_has_other_devices(tmp_path):
+    with closing(TownFleet(tmp_path, [3, 3], 2, [((0, 0), (1, 0))])) as fleet:
+        [node], copy = fleet.list_nodes("a"), copy_state(fleet)
+        fleet.run_command("device", "enroll", "new", "--neighbors", fleet.towns[1][0])
+        fleet.start_node(node)
+        gateway = fleet.get_client(node)
+        wait_until(gateway.get_summary)
+        revoke_devices(copy, fleet.towns[1], "--force")
+        assert gateway.get_summary().region_names == ["a", "b"]
 
 
 def test_a_former_border_peer_is_not_named_for_a_revoked_index_of_this_region(tmp_path):

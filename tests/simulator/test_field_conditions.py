@@ -1,7 +1,9 @@
 """Small cases of benchmarks.radio_field, with the real models."""
 
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import cache
+from multiprocessing import get_context
 
 import numpy as np
 import pytest
@@ -46,7 +48,9 @@ def test_a_finite_survey_avoids_most_poor_links_and_leaves_their_qualities(tmp_p
 def test_a_device_sends_at_most_20_kilobytes_per_interval(case):
     """One run varies by up to 4 kB with the seed, any change of timing and the CPU's rounding."""
     seed_count = 16 if case.mesh == "streets" else 8
-    results = [run_case_once(replace(case, seed=1 + index)) for index in range(seed_count)]
+    cases = [replace(case, seed=1 + index) for index in range(seed_count)]
+    with ProcessPoolExecutor(4, get_context("spawn")) as executor:
+        results = list(executor.map(run_case, cases))
     assert np.mean([result["mean_kilobytes"] for result in results]) <= 20
 
 
