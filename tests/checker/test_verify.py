@@ -162,6 +162,33 @@ def test_a_device_lags_only_behind_the_rounds_before_its_stop(stop_time, expecte
     assert get_rules(verify_entries(entries, faults_end_time=3.5)) == expected_rules
 
 
+def build_history_that_removes_device_4():
+    rounds = change_events(build_rounds_without_device_4(), events.Propose, roster=((0, 4),))
+    later = [entry for number in (8, 9) for entry in build_epoch(number, range(4))]
+    entries = rounds + change_events(later, events.Propose, roster=((0, 4),))
+    return build_history() + [
+        replace(entry, event=replace(entry.event, previous_roster=((0, 4),)))
+        if type(entry.event) is events.Decide and entry.event.epoch > 4
+        else entry
+        for entry in entries
+    ]
+
+
+@pytest.mark.parametrize(("stop_time", "expected_rules"), [(7.5, set()), (9.5, {"final_lag"})])
+def test_a_removed_device_may_lag_only_if_it_stops_during_the_run(stop_time, expected_rules):
+    entries = build_history_that_removes_device_4()
+    entries += build_entries(events.Stop(), [4], stop_time)
+    assert get_rules(verify_entries(entries, faults_end_time=7.4)) == expected_rules
+
+
+@pytest.mark.parametrize(("stop_time", "expected_rules"), [(7.5, set()), (None, {"not_serving"})])
+def test_a_removed_device_that_restarts_needs_no_version_if_it_stops(stop_time, expected_rules):
+    entries = build_history_that_removes_device_4() + build_boot(4, 3, time=7.45)
+    if stop_time:
+        entries += build_entries(events.Stop(), [4], stop_time)
+    assert get_rules(verify_entries(entries, faults_end_time=7.4)) == expected_rules
+
+
 @pytest.mark.parametrize("cluster_id", ["m7-1", "c2"])
 def test_a_device_on_a_former_chain_lags_behind_its_successor(cluster_id):
     entries = build_history() + build_rounds_without_device_4(cluster_id=cluster_id)

@@ -13,6 +13,7 @@ from meshfl.protocol.records import Version
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation
 from meshfl.simulator.directives import has_directives
+from meshfl.simulator.storms import select_storm_losses
 
 SEED_COUNT = 200
 # It draws the storm phase.
@@ -111,6 +112,19 @@ def test_an_update_that_counts_twice_is_found(monkeypatch):
 
     monkeypatch.setattr(ContributorAggregation, "merge_updates", repeat_first_update)
     assert [rule for rule, _ in run_seed(1).failures] == ["wrong_weight"]
+
+
+def test_a_second_storm_counts_no_revoked_device_as_a_relay(monkeypatch):
+    revoked_counts = []
+
+    def record_revoked_count(simulation, random):
+        indexes = [index for host in simulation.get_hosts().values() for index in host.specs]
+        revoked_counts.append(sum(index in simulation.revoked_devices for index in indexes))
+        return select_storm_losses(simulation, random)
+
+    monkeypatch.setattr("meshfl.simulator.storms.select_storm_losses", record_revoked_count)
+    run_case(draw_case(442).build_simulation())
+    assert revoked_counts == [0, 0]
 
 
 def test_a_generation_without_a_statement_is_found(monkeypatch):

@@ -8,7 +8,7 @@ from itertools import pairwise
 from pyroaring import BitMap
 
 from meshfl.checker.epochs import EpochLog
-from meshfl.checker.evidence import Evidence
+from meshfl.checker.evidence import Evidence, expand_ranges
 from meshfl.checker.replay import NodeReplay
 from meshfl.checker.verdict import Findings
 from meshfl.protocol.history import Commit, Propose, Serve
@@ -124,10 +124,22 @@ def check_recovery(
         message = f"{', '.join(stuck)} saved no version after faults ended at {faults_end_time}"
         findings.add_violation("liveness", "stuck", message)
 
+    # A revoked device leaves the roster, and stops while the others continue. If it was cut off,
+    # it learns of its revocation only after the faults have ended, and cannot catch up before.
+    removed, last_proposal_time = BitMap(), 0.0
+    if last:
+        rosters = {record.roster for record in log.records.values()}
+        removed = removed.union(*map(expand_ranges, rosters)) - expand_ranges(last.roster)
+        last_proposal_time = evidence.proposals.get_entry(last).time
     unchecked, stop_times = BitMap(), dict[int, float]()
     for replay in replays:
         stop_times |= replay.stop_times
         running = find_running_devices(replay, faults_end_time)
+        running -= BitMap(
+            device
+            for device in running & removed
+            if replay.stop_times.get(device, math.inf) < last_proposal_time
+        )
         unchecked |= running & replay.serving
         if idle := running - replay.serving:
             message = f"device index {idle.min()} is running but serves no version at the end"

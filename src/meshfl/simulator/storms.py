@@ -127,11 +127,17 @@ def _run_storm(
 
 
 def has_resumed(simulation: Simulation, first_epoch: int) -> bool:
-    """Return whether each cluster of the generation has a version, which each survivor serves."""
-    epoch, statuses = _get_newest_epoch(simulation), simulation.get_statuses
+    """Return whether each cluster of the generation has a version, which each survivor serves.
+
+    The revoked devices must also have stopped, or the next storm would count them as relays.
+    """
+    epoch = _get_newest_epoch(simulation)
     if epoch.number < first_epoch or not all(entry.head.round for entry in epoch.record.clusters):
         return False
-    served = (status.serving for index, status in statuses().items() if index in epoch.roster)
+    statuses = simulation.get_statuses()
+    if simulation.revoked_devices.intersect(BitMap(statuses)):
+        return False
+    served = (status.serving for index, status in statuses.items() if index in epoch.roster)
     return all(version and version.version > first_epoch for version in served)
 
 
