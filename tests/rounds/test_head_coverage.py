@@ -38,10 +38,15 @@ def save_head_on_new_witnesses(simulation):
     simulation.apply_action(StopNode(LATE_NODE, "crash"))
     run_to_round(simulation, 3)
     simulation.run_for(20)
+    # On radio, only the proposer's nearest members hold a version, so it must be the parent.
+    [root] = (node for node, host in simulation.get_hosts().items() if host.get_proposers())
+    pairs = [(LATE_NODE, node) for node in NODES - {LATE_NODE, root}]
+    simulation.apply_action(SetCuts(frozenset(pairs + [pair[::-1] for pair in pairs])))
     simulation.apply_action(StartNode(LATE_NODE))
     assert simulation.run_until(
         lambda: LATE_NODE in find_nodes(simulation, list_saves(simulation, 99)[-1].witnesses), 5000
     )
+    simulation.apply_action(SetCuts(frozenset()))
     simulation.run_for(20)
     head, hosts = list_saves(simulation, 99)[-1], simulation.get_hosts()
     nodes = [node for node in hosts if head.round in hosts[node].archive.rounds.get("c1", ())]
