@@ -11,6 +11,7 @@ from meshfl.consensus.events import Accept, StartPrepare, VotesReceived
 from meshfl.consensus.next_record import find_next_record_error
 from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import VoterStatus, encode_vote
+from meshfl.faults.actions import SetCuts
 from meshfl.mesh.reparenting import Reparenting
 from meshfl.node.changes import compute_chain_hash, open_change, sign_change, skip_verification
 from meshfl.protocol import bundles, levels, records
@@ -54,6 +55,11 @@ def set_max_level(simulation, nodes, level):
 def list_nodes(simulation, predicate):
     hosts = simulation.get_hosts().items()
     return [node for node, host in hosts if predicate(host.find_current_device())]
+
+
+def list_child_nodes(simulation, nodes):
+    indexes = {simulation.get_hosts()[node].find_current_device().port.index for node in nodes}
+    return set(list_nodes(simulation, lambda device: device.waves.position.parent in indexes))
 
 
 def request_level(simulation, sequence, level):
@@ -155,3 +161,36 @@ def test_the_counts_by_release_are_bounded_and_complete():
     counts = merge_health([merge_health(parts[:15]), merge_health(parts[15:])]).release_counts
     assert len(counts) == MAX_RELEASE_COUNT + 1 and OTHER_RELEASES in counts
     assert sum(counts.values()) == 40
+
+
+def test_a_device_behind_an_old_relay_searches_again_after_a_failure(monkeypatch):
+    with start_mixed_fleet(monkeypatch, LightFleet(40, 40, 1, mean_degree=10)) as simulation:
+        relay, *_ = list_nodes(
+            simulation, lambda d: d.proposer is None and d.waves.measure_subtree()[0] > 5
+        )
+        set_max_level(simulation, [relay], LEVEL)
+        with monkeypatch.context() as patch:
+            patch.setattr(Reparenting, "_search_better_parent", lambda *_, **__: None)
+            assert request_level(simulation, 0, NEXT_LEVEL) == LEVEL
+        run_rounds(simulation, 5)
+        assert get_newest_epoch(simulation).record.level == NEXT_LEVEL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/known-issues.md")
+def test_a_subtree_whose_top_has_no_other_parent_leaves_an_old_relay(monkeypatch):
+    with start_mixed_fleet(monkeypatch, LightFleet(40, 40, 1, mean_degree=10)) as simulation:
+        relay, *_ = list_nodes(
+            simulation, lambda d: d.proposer is None and d.waves.measure_subtree()[0] > 5
+        )
+        set_max_level(simulation, [relay], LEVEL)
+        children = list_child_nodes(simulation, {relay})
+        subtree = set(children)
+        while new_nodes := list_child_nodes(simulation, subtree) - subtree:
+            subtree |= new_nodes
+        # Only the deeper devices of the subtree keep their links to the rest of the fleet.
+        pairs = [(child, node) for child in children for node in set(range(40)) - subtree - {relay}]
+        simulation.apply_action(SetCuts(frozenset(pairs + [pair[::-1] for pair in pairs])))
+        request_level(simulation, 0, NEXT_LEVEL)
+        run_rounds(simulation, 10)
+        level = get_newest_epoch(simulation).record.level
+    assert level == NEXT_LEVEL
