@@ -23,7 +23,7 @@ A second comparison found seven more:
 | A new load of five weekdays was an ended offset | [That rule was removed](added-constant-load.md#an-offset-step) |
 | A plant that had closed on the last two Tuesdays, or whose second idle morning had begun, was forecast to work | Work resumes neither after an idle day a week ago, nor after idle working hours of the same day |
 | A pump that had stopped, or rests on Mondays, kept its bursts in the mean | They end after a run of days without one whose probability is under 2%, lately or on that weekday |
-| It also kept its alarm, and had one on a listed holiday | The peak has bursts only where the mean has them, which replaces its own check of the weekday |
+| It also kept its alarm, and had one on a listed holiday | The peak has the same limit, and counts only days of the same type. Requiring bursts in the mean instead lost the alarms of exports and new pumps, as a third comparison showed |
 | A new season after two months lowered the coverage of real substations | It takes four months |
 
 On the real meters, that comparison found the pumps' Brier score and the interpolation clearly better, the two floors about neutral, and the usual peak's MAE 1 to 3% worse at its 92 origins. The idle days applied at only 10.

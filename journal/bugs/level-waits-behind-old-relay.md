@@ -11,4 +11,7 @@
 **Open.** In the second seed, all other neighbors of the child were its own descendants. Leaving would need a reversal of the subtree, which only an orphan starts. Passing the request
 down was not tried, since a subtree without any other path would then search in every round.
 
+An independent test then stalled 11 real nodes in 4 of 4 runs: the relay's children move below each other, and so create that subtree. It proposed that a device that
+was asked to move refuses new children, which is untried.
+
 **Tests.** `test_a_device_behind_an_old_relay_searches_again_after_a_failure`, and the expected failure `test_a_subtree_whose_top_has_no_other_parent_leaves_an_old_relay`.

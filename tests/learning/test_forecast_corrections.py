@@ -103,3 +103,10 @@ def test_bursts_count_only_on_days_that_have_them(is_running, holidays, day_coun
     forecast = workload.compute_forecast(0, None)
     assert (np.mean(forecast.load_kw) > 1.5) == is_expected
     assert (forecast.peak.compute_overload_probability(40) > 0.3) == is_expected
+
+
+@pytest.mark.parametrize(("burst_kw", "first_day"), [(-50, 0), (50, 23)], ids=["export", "new"])
+def test_daily_bursts_raise_an_alarm_although_the_mean_lacks_them(burst_kw, first_day):
+    start_hours = (np.random.default_rng(0).integers(32, 68, 40) / 4).repeat(96)
+    is_burst = (first_day <= DAYS) & (start_hours <= HOURS) & (start_hours + 1 > HOURS)
+    assert compute_probabilities([np.where(is_burst, burst_kw, 1.0)[: 35 * 96]], 96, 40)[0] > 0.5

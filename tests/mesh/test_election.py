@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from meshfl.mesh.position import ATTACHED
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
+from meshfl.protocol.levels import MAX_LEVEL
 from meshfl.protocol.mesh_messages import (
     Beacon,
     DetourRequest,
@@ -73,7 +74,8 @@ class GridDevice:
         pass
 
     def get_head(self):
-        return SimpleNamespace(number=0, branch_id=0, roster=range(DEVICE_COUNT))
+        record = SimpleNamespace(level=MAX_LEVEL)
+        return SimpleNamespace(number=0, branch_id=0, roster=range(DEVICE_COUNT), record=record)
 
     def handle_parent_change(self):
         pass

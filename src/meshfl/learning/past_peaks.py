@@ -6,8 +6,10 @@ extremes. The device's own peaks show both (journal/peak-forecasts.md).
 
 import numpy as np
 
+from meshfl.learning.analog.floors import MIN_IDLE_PROBABILITY
 from meshfl.learning.analog.reductions import compute_quantiles
 from meshfl.learning.arrays import Floats, count_steps
+from meshfl.learning.calendar import Calendar
 from meshfl.learning.error_codes import is_frequent, is_scheduled
 
 _DAY_COUNT = 28
@@ -17,8 +19,6 @@ _MIN_ERROR_COUNT = 9
 _MIN_BURST_RATIO = 10
 # The bursts of this many of the newest days count.
 _BURST_DAY_COUNT = 14
-# A forecast whose mean has less of their energy is one for a day without bursts.
-_MIN_EXPECTED_SHARE = 0.5
 
 
 def measure_past_rises(readings: Floats, horizon: int, slot_count: int) -> Floats:
@@ -50,13 +50,15 @@ def measure_past_rises(readings: Floats, horizon: int, slot_count: int) -> Float
     return np.where(error_counts >= _MIN_ERROR_COUNT, rises, np.nan).astype(np.float32)
 
 
-def include_bursts(extremes: Floats, readings: Floats, skews: Floats, slot_count: int) -> None:
+def include_bursts(
+    extremes: Floats, readings: Floats, horizon: int, slot_count: int, calendar: Calendar | None
+) -> None:
     """Edit `extremes`, [peak or negated trough, device, path], for bursts at varying times.
 
-    At least as many paths then have a burst as past days had one in the hours of the horizon.
-    `skews`, [device, lead], is the mean less the median, which shows whether any are expected.
+    At least as many paths then have a burst as past days of that type had one in the hours of the
+    horizon. `calendar` covers the steps of `readings` and of the horizon.
     """
-    horizon, day_count = skews.shape[1], min(readings.shape[1] // slot_count, _BURST_DAY_COUNT)
+    day_count = min(readings.shape[1] // slot_count, _BURST_DAY_COUNT)
     if not day_count:
         return
     recent = readings[:, -day_count * slot_count :]
@@ -67,11 +69,22 @@ def include_bursts(extremes: Floats, readings: Floats, skews: Floats, slot_count
         if is_scheduled(*arguments) or not is_frequent(recent[row], *arguments):
             continue
         days = (recent[row] * is_burst[row]).reshape(day_count, slot_count)
-        days = days[:, :horizon]
-        if not len(days := days[np.isfinite(days).any(1)]):
+        has_burst = (np.abs(days) > 0).any(1)
+        # The site can rest on this weekday.
+        if day_count >= 7 and not has_burst[-7::-7].any():
             continue
-        if abs(skews[row].mean()) < _MIN_EXPECTED_SHARE * abs(np.nanmean(days)):
+        is_used = np.isfinite(days[:, :horizon]).any(1)
+        if calendar is not None:
+            steps = readings.shape[1] + horizon // 2 - slot_count * np.arange(day_count, -1, -1)
+            is_rest_day = calendar.day_types[calendar.cells[steps] // slot_count] > 0
+            is_used &= is_rest_day[:-1] == is_rest_day[-1]
+        if not (has_burst := has_burst[is_used]).any():
             continue
+        idle_count = int(has_burst[::-1].argmax())
+        earlier_count = len(has_burst) - idle_count
+        if (1 - has_burst.sum() / (earlier_count + 1)) ** idle_count < MIN_IDLE_PROBABILITY:
+            continue
+        days = days[is_used, :horizon]
         ranks = np.arange(extremes.shape[2]) * len(days) // extremes.shape[2]
         for paths, loads in zip(extremes[:, row], (days, -days), strict=True):
             bursts = np.sort(np.fmax.reduce(loads, 1))[ranks]

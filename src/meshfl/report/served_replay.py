@@ -8,6 +8,7 @@ from itertools import repeat
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.learning.calendar import build_calendar
 from meshfl.learning.forecaster import (
     Forecaster,
     LoadDistribution,
@@ -89,8 +90,13 @@ def replay_peaks(
     for index, origin in enumerate(origins.tolist()):
         values = series.values[:, : origin + 1][:, -count_window_steps(step_seconds) :]
         is_new_sensor = find_new_sensors(values, step_seconds)
+        first_step = series.first_step + origin + 1 - values.shape[1]
+        timing = step_seconds, series.time_zone, series.holidays
+        calendar = build_calendar(first_step, values.shape[1] + outputs.shape[2], *timing)
         for is_new in set(is_new_sensor.tolist()):
             rows = np.flatnonzero(is_new_sensor == is_new)
             part = LoadDistribution(*outputs[..., index : index + 1][:, rows])
-            peaks = estimate_peaks(part, values[rows], step_seconds, is_new=is_new)
+            peaks = estimate_peaks(
+                part, values[rows], step_seconds, is_new=is_new, calendar=calendar
+            )
             yield from zip(rows.tolist(), repeat(index), peaks)

@@ -30,7 +30,7 @@ _MIN_BURST_RANGES = 3
 # many newest blocks limits them likewise.
 _MAX_BLOCK_RATIO, _BLOCK_DAYS, _MIN_BLOCK_COUNT = 2, 3, 3
 # A run of days without a burst that is less likely than this shows that they have stopped.
-_MIN_IDLE_PROBABILITY = 0.02
+MIN_IDLE_PROBABILITY = 0.02
 # The noise is measured on this many of the newest steps, or on a day.
 _NOISE_STEPS = 168
 # It counts as normal up to this ratio of its 95% quantile to its median, whose ideal is 2.9.
@@ -142,7 +142,7 @@ def _expects_bursts(is_burst: Mask, is_reading: Mask, leads: Indexes, windows: W
     weekday_counts = (is_same_weekday & is_known[:, None]).sum(2)
     weekday_counts *= ~(is_same_weekday & has_burst[:, None]).any(2)
     return np.asarray(
-        idle_shares ** np.maximum(newest_counts, weekday_counts) > _MIN_IDLE_PROBABILITY
+        idle_shares ** np.maximum(newest_counts, weekday_counts) > MIN_IDLE_PROBABILITY
     )
 
 
