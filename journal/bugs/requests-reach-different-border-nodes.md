@@ -12,3 +12,6 @@
 `test_keep_fleet_works_through_a_border_node_of_the_local_branch` is an expected failure. Nodes of 0.5.0 show only that they lack changes.
 
 **Test.** `test_a_node_that_lacks_the_newest_change_is_no_conflict` and `test_keep_fleet_adopts_no_local_change_from_another_node`.
+
+**Open.** A later run of the finder's script still ended wrongly. `--keep fleet` adopted a change and then exited with 2. Its repetition adopted one more and exited with 0, and the local setting
+took effect. The repetition probably treats the branch that it had just adopted as the local one. No fix was tried, and no test shows it.

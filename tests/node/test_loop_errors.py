@@ -21,3 +21,12 @@ def test_only_a_flush_to_a_lost_tls_connection_is_not_logged(message, error, is_
     loop = Mock()
     report_loop_error(loop, {"message": message, "exception": error})
     assert loop.default_exception_handler.called == is_logged
+
+
+@pytest.mark.parametrize(
+    ("error", "is_logged"), [(ConnectionResetError(), False), (KeyError(), True)]
+)
+def test_an_unread_reset_of_a_handshake_logs_no_traceback(error, is_logged):
+    loop = Mock()
+    report_loop_error(loop, {"message": "Future exception was never retrieved", "exception": error})
+    assert loop.default_exception_handler.called == is_logged

@@ -34,8 +34,12 @@ async def yield_until_idle(
 def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """Log the error, unless uvloop has flushed TLS records to a connection that was just lost.
 
-    uvloop raises RuntimeError there, and so logs what it ignores for any OSError.
+    uvloop raises RuntimeError there, and so logs what it ignores for any OSError. It also leaves
+    the error of a handshake unread if the peer resets the connection while its dial is cancelled.
     """
     error, is_tls = context.get("exception"), context["message"] == "Fatal error on SSL protocol"
+    is_unread = context["message"] == "Future exception was never retrieved"
+    if is_unread and isinstance(error, ConnectionResetError):
+        return
     if not (is_tls and isinstance(error, RuntimeError) and "the handler is closed" in str(error)):
         loop.default_exception_handler(context)
